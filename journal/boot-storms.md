@@ -47,3 +47,18 @@ Clones do not share map pages or tables of extents in memory. A table takes 25 b
 - A template in copies is on flash once for each copy that some gateway is nearest to. Reading only the first copy would put all of its load on one node.
 - A read of many runs is gathered into one call for each node, and those calls are not shared.
 - One piece of a stripe is on one node. Sharing reads bounds that node's load by the number of gateways' threads only while clones are in step.
+
+## With sorted runs, and many gateways
+
+These are a hundred clones at once. One clone alone reads 2.2 to 2.3.
+
+| Read from spindles | In stripes, on 32 gateways | In copies, on 32 gateways |
+|---|---|---|
+| At first | 3.4 | 7.6 |
+| All gateways read a template's first copy | | 3.1 |
+| And none hedges a first read of it at once | | 2.4 |
+
+So the first of the points above is reversed: a template has many extents, and their first copies are on all nodes.
+
+The second is mended for spans of 64 KiB or more, which are now read alone and shared. A hundred clones had each asked one node for the same 800 KiB. That kept its flash so busy that it seemed frozen,
+and every gateway decoded. With a template of 16 MiB on 16 gateways, that took up to 5.6 in about half of the seeds. One seed in twelve is now above 3, at 3.3.

@@ -60,6 +60,7 @@ pub fn create(name: &str) -> CreateVolumes {
         tenant: None,
         cell: None,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     }
 }
 

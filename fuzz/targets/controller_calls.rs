@@ -29,6 +29,7 @@ fn heartbeat(name: &str) -> Heartbeat {
         spindles: 1,
     };
     Heartbeat {
+        cached_pieces: Default::default(),
         profile,
         disk: DiskId(name.bytes().map(u64::from).sum()),
         incarnation: Incarnation(1),
@@ -77,6 +78,7 @@ fuzz_target!(|steps: Vec<Step>| {
             succession: Default::default(),
         }),
         model(&Renew {
+            flash: Default::default(),
             credit: Default::default(),
             hot_extents: Default::default(),
             takes_short_lease: Default::default(),

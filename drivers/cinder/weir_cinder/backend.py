@@ -31,6 +31,8 @@ class Backend:
         """`source` is a volume, or a snapshot as `VOLUME@NAME`."""
         body: Json = {"size_bytes": new.size_gib * GIB, "tenant": plain_name(new.project), "shared": new.multiattach}
         empty = {"copies": new.settings.copies, "stripe": new.settings.stripe, "cell": new.cell}
+        # An API server of 0.3 knows no classes.
+        empty |= {} if new.settings.flash == "auto" else {"flash": new.settings.flash}
         body |= {"source": source} if source else empty
         _apply(Volume(self._api, new.name, self._api.call("PUT", "volumes", new.name, body=body)), new.settings)
 
@@ -91,6 +93,8 @@ def _apply(volume: Volume, settings: Settings) -> None:
     caps = {"ops_per_second": settings.ops_per_second, "bytes_per_second": settings.bytes_per_second}
 
     def step() -> None:
+        if volume.seen.get("flash", "auto") != settings.flash:
+            volume.set("flash", {"flash": settings.flash})
         if (volume.seen["copies"], volume.seen["stripe"] or "none") != (settings.copies, stripe):
             volume.set("policy", {"copies": settings.copies, "stripe": stripe})
         if any(volume.seen["caps"][key] != cap for key, cap in caps.items()):

@@ -11,6 +11,7 @@ class Settings:
     copies: int = 3
     # `None` is the usual stripe for so many copies.
     stripe: str | None = None
+    flash: str = "auto"
     ops_per_second: int | None = None
     bytes_per_second: int | None = None
 
@@ -18,12 +19,16 @@ class Settings:
     def of_type(cls, extra_specs: Mapping[str, str], qos: Mapping[str, str], usual_copies: int) -> "Settings":
         """`qos` has the QoS specs that the back end is to enforce. A limit of zero is none, as it is for libvirt."""
         for key in extra_specs:
-            if key.startswith("weir:") and key not in ("weir:copies", "weir:stripe"):
-                raise WeirError(f"there is no extra spec {key!r}: Weir has weir:copies and weir:stripe")
+            if key.startswith("weir:") and key not in ("weir:copies", "weir:stripe", "weir:flash"):
+                raise WeirError(f"there is no extra spec {key!r}: Weir has weir:copies, weir:stripe and weir:flash")
+        flash = extra_specs.get("weir:flash", "auto")
+        if flash not in ("always", "auto", "never"):
+            raise WeirError(f"weir:flash must be always, auto or never, not {flash!r}")
         copies = _number(extra_specs, "weir:copies")
         return cls(
             copies=usual_copies if copies is None else copies,
             stripe=extra_specs.get("weir:stripe"),
+            flash=flash,
             ops_per_second=_number(qos, "total_iops_sec") or None,
             bytes_per_second=_number(qos, "total_bytes_sec") or None,
         )

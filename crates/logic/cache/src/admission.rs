@@ -17,6 +17,14 @@ const PREFETCHED_LEVEL: Level = -2 * TICKS_PER_HALF_LIFE;
 const OUT_OF_FAVOUR: Level = -2 * TICKS_PER_HALF_LIFE;
 /// The hottest run that a write may evict: one that was read once, just now.
 const ONE_READ_LEVEL: Level = 0;
+/// Heat travels in whole reads, so slots that have been moved seem a little hotter than their equals that have stayed.
+const CARRIED_MARGIN: Level = TICKS_PER_HALF_LIFE / 6;
+/// Slots of an unreachable node take several seeks to fetch, so they must be clearly hotter than a victim that has been read.
+const REWARMED_MARGIN: Level = 3 * TICKS_PER_HALF_LIFE / 4;
+
+/// A kept run lapses once this many periods have begun since it was last asked for.
+const PERIODS_KEPT: u32 = 4;
+const KEPT_LEVEL: Level = Level::MAX;
 
 /// Slots that are offered to the cache, by the reason why.
 #[derive(Clone, Copy)]
@@ -31,6 +39,8 @@ pub enum Candidate {
     Prefetched,
     /// They are part of a large write.
     Bulk,
+    /// They are of a volume that is always on flash, however they have come.
+    Kept,
 }
 
 impl Candidate {
@@ -44,11 +54,21 @@ impl Candidate {
         }
     }
 
+    pub fn or_kept(self) -> Self {
+        match self {
+            Self::Missed(Heat::KEPT) | Self::Carried(Heat::KEPT) | Self::FromUnreachableNode(Heat::KEPT) => {
+                Self::Kept
+            }
+            _ => self,
+        }
+    }
+
     pub fn origin(self) -> Origin {
         match self {
             Self::Missed(_) | Self::Carried(_) | Self::FromUnreachableNode(_) => Origin::Read,
             Self::Written | Self::Bulk => Origin::Written,
             Self::Prefetched => Origin::Prefetched,
+            Self::Kept => Origin::Kept,
         }
     }
 
@@ -59,6 +79,7 @@ impl Candidate {
             }
             Self::Written | Self::Bulk => WRITTEN_LEVEL,
             Self::Prefetched => PREFETCHED_LEVEL,
+            Self::Kept => KEPT_LEVEL,
         }
     }
 
@@ -68,17 +89,26 @@ impl Candidate {
     }
 }
 
+pub fn is_kept(run: &Run, period: u32) -> bool {
+    run.origin == Origin::Kept && run.priority.periods_before(period) < PERIODS_KEPT
+}
+
 /// The rules as they stand at one moment.
 #[derive(Clone, Copy)]
 pub struct Rules<'a> {
     pub probes: &'a Probes,
     pub now: Tick,
+    pub period: u32,
 }
 
 impl Rules<'_> {
     /// Returns a run's level. The run with the lowest is evicted first.
     pub fn level_of(self, run: &Run) -> Level {
-        run.priority.level(self.now) + if self.is_unwanted(run.origin) { OUT_OF_FAVOUR } else { 0 }
+        match run.origin {
+            Origin::Kept if is_kept(run, self.period) => KEPT_LEVEL,
+            Origin::Kept => LOWEST_LEVEL,
+            origin => run.priority.level(self.now) + if self.is_unwanted(origin) { OUT_OF_FAVOUR } else { 0 },
+        }
     }
 
     /// Whether these slots must leave some free room for better ones.
@@ -89,10 +119,13 @@ impl Rules<'_> {
     pub fn may_evict(self, candidate: Candidate, victim: &Run) -> bool {
         let victim_level = self.level_of(victim);
         match candidate {
+            _ if victim_level == KEPT_LEVEL => false,
+            Candidate::Kept => true,
             Candidate::Bulk => false,
-            Candidate::Carried(_) => candidate.level() > victim_level,
+            _ if victim.origin == Origin::Kept => true,
+            Candidate::Carried(_) => candidate.level() > victim_level + CARRIED_MARGIN,
             Candidate::FromUnreachableNode(_) if self.probes.favours(Origin::Read) => {
-                candidate.level() > victim_level
+                candidate.level() > victim_level + REWARMED_MARGIN
             }
             // Writes are in favour until reads show otherwise, and in a cache of hot runs even the coldest is hot.
             Candidate::Written if victim_level > ONE_READ_LEVEL => false,

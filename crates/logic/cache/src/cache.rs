@@ -7,7 +7,7 @@ use std::ops::Range;
 use rand::rngs::SmallRng;
 use weir_core::{Heat, PieceId, Promotion};
 
-use crate::admission::{Candidate, Rules};
+use crate::admission::{Candidate, Rules, is_kept};
 use crate::index::{Index, Runs};
 use crate::priority::{self, Clock, LOWEST_LEVEL, Priority, TICKS_PER_HALF_LIFE};
 use crate::probes::{Probes, VICTIM_PROBES_PER_TICK};
@@ -45,6 +45,8 @@ pub type Reserved = Runs;
 pub struct Cache {
     pub(crate) index: Index,
     pub(crate) clock: Clock,
+    /// This counts real time, for the runs that are kept.
+    pub(crate) period: u32,
     /// Nothing is admitted while a saved index is being read, since it is not known yet which addresses are free.
     pub(crate) is_restoring: bool,
     ticks_since_read: u32,
@@ -70,6 +72,7 @@ impl Cache {
         Self {
             index: Index::new(slots, max_runs),
             clock: Clock::new(slots),
+            period: 0,
             probe_clock: Clock::new(slots),
             ticks_since_read: 0,
             is_restoring: false,
@@ -116,17 +119,52 @@ impl Cache {
 
     /// Like [`Cache::read`], but for slots that no client is reading now and that have turned out to be hot.
     pub fn raise(&mut self, piece: PieceId, slots: Range<u32>, promotion: &Promotion) -> Runs {
-        let (now, mut found) = (self.clock.now, Runs::new());
-        self.index.update(piece, promotion.granules_of(&slots), |run| {
+        let (now, granules, mut found) = (self.clock.now, promotion.granules_of(&slots), Runs::new());
+        let mut count = |run: &mut Run| {
             let is_read = run.first < slots.end && slots.start < run.end();
-            if is_read || run.indices().any(|index| promotion.is_neighbour(&slots, index)) {
+            let counts = is_read || run.indices().any(|index| promotion.is_neighbour(&slots, index));
+            if counts && promotion.heat == Heat::KEPT {
+                (run.origin, run.priority) = (Origin::Kept, Priority::of_period(self.period));
+            } else if counts && !is_kept(run, self.period) {
                 let earlier = (run.origin == Origin::Read).then(|| run.priority.level(now));
                 (run.origin, run.priority) =
                     (Origin::Read, Priority::new(priority::level_after_read(earlier, promotion), now));
             }
             found.extend(is_read.then_some(*run));
+        };
+        // Slots that were written together may have nothing else in common, and a read of some must not keep the rest.
+        let is_shared = |run: &Run| {
+            run.origin == Origin::Written && (run.first < granules.start || granules.end < run.end())
+        };
+        let mut left_from = None;
+        self.index.update(piece, granules.clone(), |run| {
+            left_from = left_from.or(is_shared(run).then_some(run.first));
+            left_from.is_none().then(|| count(run));
         });
+        if let Some(first) = left_from {
+            [granules.start, granules.end]
+                .into_iter()
+                .for_each(|at| self.index.split(piece, at, Origin::Written));
+            self.index.update(piece, granules.start.max(first)..granules.end, count);
+        }
         found
+    }
+
+    /// Keeps those of the slots that are cached from being evicted, for some periods, and returns the others.
+    pub fn keep(&mut self, piece: PieceId, slots: Range<u32>) -> Vec<Range<u32>> {
+        let kept = (Origin::Kept, Priority::of_period(self.period));
+        self.index.update(piece, slots.clone(), |run| (run.origin, run.priority) = kept);
+        self.missing(piece, &[slots]).into_vec()
+    }
+
+    /// Call this once in each [`weir_core::FlashClass::RENEWED_WITHIN`].
+    pub fn begin_period(&mut self) {
+        self.period += 1;
+    }
+
+    /// Counts the cached slots of each piece from this one on.
+    pub fn count_pieces(&self, from: PieceId) -> impl Iterator<Item = (PieceId, u32)> {
+        self.index.count_pieces(from)
     }
 
     /// Decides what a read that has missed brings to flash.
@@ -222,6 +260,7 @@ impl Cache {
         self.probes.forget(piece, 0..u32::MAX);
         let lowest = Priority::new(LOWEST_LEVEL, self.clock.now);
         self.index.update(piece, 0..u32::MAX, |run| {
+            run.origin = if run.origin == Origin::Kept { Origin::Read } else { run.origin };
             run.priority = lowest;
             self.victims.demote(*run);
         });
@@ -230,7 +269,8 @@ impl Cache {
     fn heat_of(&self, run: &Run) -> Heat {
         match run.origin {
             Origin::Read => priority::heat_at(run.priority.level(self.clock.now)),
-            Origin::Written | Origin::Prefetched => Heat::UNREAD,
+            Origin::Kept if is_kept(run, self.period) => Heat::KEPT,
+            Origin::Written | Origin::Prefetched | Origin::Kept => Heat::UNREAD,
         }
     }
 
@@ -239,6 +279,7 @@ impl Cache {
         if self.is_restoring {
             return Reserved::new();
         }
+        let candidate = candidate.or_kept();
         let (missing, origin) = (self.missing(piece, wanted), candidate.origin());
         let reserved = self.reserve(piece, &missing, candidate);
         if candidate.is_probed() {
@@ -255,7 +296,11 @@ impl Cache {
 
     /// Reserves room for the `missing` slots, and stops at the first run for which there is none.
     fn reserve(&mut self, piece: PieceId, missing: &[Range<u32>], candidate: Candidate) -> Reserved {
-        let (origin, priority) = (candidate.origin(), Priority::new(candidate.level(), self.clock.now));
+        let origin = candidate.origin();
+        let priority = match origin {
+            Origin::Kept => Priority::of_period(self.period),
+            _ => Priority::new(candidate.level(), self.clock.now),
+        };
         let mut reserved = Reserved::new();
         for &Range { start: mut first, end } in missing {
             while first < end {
@@ -290,12 +335,12 @@ impl Cache {
     }
 
     fn make_room(&mut self, slots: u32, candidate: Candidate) -> bool {
-        let is_read = candidate.origin() == Origin::Read;
+        let is_read = matches!(candidate.origin(), Origin::Read | Origin::Kept);
         if self.filling_slots + slots > if is_read { MAX_FILLING_SLOTS } else { MAX_FILLING_SLOTS_FOR_UNREAD }
         {
             return false;
         }
-        let rules = Rules { probes: &self.probes, now: self.clock.now };
+        let rules = Rules { probes: &self.probes, now: self.clock.now, period: self.period };
         let spared = if rules.leaves_room(candidate) { self.slots / SLOTS_PER_RESERVED_SLOT } else { 0 };
         let mut evicted = 0;
         // Room that these slots have made by eviction need not be left free.

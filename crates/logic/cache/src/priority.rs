@@ -34,6 +34,15 @@ impl Priority {
         Self((now.wrapping_add_signed(level.min(MAX_LEVEL)) & Self::MASK) as u16)
     }
 
+    /// A kept run has a period in place of a tick.
+    pub fn of_period(period: u32) -> Self {
+        Self((period & Self::MASK) as u16)
+    }
+
+    pub fn periods_before(self, period: u32) -> u32 {
+        period.wrapping_sub(self.0.into()) & Self::MASK
+    }
+
     pub fn level(self, now: Tick) -> Level {
         let below_highest = now.wrapping_add_signed(MAX_LEVEL).wrapping_sub(self.0.into()) & Self::MASK;
         MAX_LEVEL - below_highest as Level

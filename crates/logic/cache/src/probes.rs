@@ -39,9 +39,9 @@ enum Kind {
 pub struct Probes {
     /// Each probe's serial number, which tells it from an earlier probe of the same slot.
     watched: BTreeMap<(Key, Kind), u32>,
-    candidates: [Group; Origin::ALL.len()],
+    candidates: [Group; Origin::PROBED.len()],
     victims: Group,
-    is_favoured: [bool; Origin::ALL.len()],
+    is_favoured: [bool; Origin::PROBED.len()],
     /// The clients' reads so far. Exposure is counted in these, so a time without reads is no evidence.
     reads: u64,
 }
@@ -69,7 +69,7 @@ impl Probes {
             let share_of_cache = match origin {
                 Origin::Read => WATCHED_SHARE,
                 Origin::Written => 0.75,
-                Origin::Prefetched => 0.125,
+                Origin::Prefetched | Origin::Kept => 0.125,
             };
             let span = (cache_slots as f32 * share_of_cache) as u32;
             // An odd stride does not keep falling on the same slot of each granule.
@@ -78,15 +78,15 @@ impl Probes {
         };
         Self {
             watched: BTreeMap::new(),
-            candidates: Origin::ALL.map(group),
+            candidates: Origin::PROBED.map(group),
             victims: Group { max_probes: PROBES, ..Group::default() },
-            is_favoured: [true; Origin::ALL.len()],
+            is_favoured: [true; Origin::PROBED.len()],
             reads: 0,
         }
     }
 
     pub fn favours(&self, origin: Origin) -> bool {
-        self.is_favoured[origin as usize]
+        origin == Origin::Kept || self.is_favoured[origin as usize]
     }
 
     pub fn note_candidates(&mut self, piece: PieceId, slots: Range<u32>, origin: Origin) {
@@ -118,7 +118,7 @@ impl Probes {
     pub fn tick(&mut self) {
         self.victims.expose(self.reads);
         for ((group, is_favoured), origin) in
-            self.candidates.iter_mut().zip(&mut self.is_favoured).zip(Origin::ALL)
+            self.candidates.iter_mut().zip(&mut self.is_favoured).zip(Origin::PROBED)
         {
             group.expose(self.reads);
             // If candidates were just worthwhile, this share of all the hits would be theirs.

@@ -24,10 +24,13 @@ pub enum Origin {
     Read,
     Written,
     Prefetched,
+    /// The run is of a volume that is always on flash. Its priority is the period in which it was last asked for.
+    Kept,
 }
 
 impl Origin {
-    pub const ALL: [Origin; 3] = [Origin::Read, Origin::Written, Origin::Prefetched];
+    pub const ALL: [Origin; 4] = [Origin::Read, Origin::Written, Origin::Prefetched, Origin::Kept];
+    pub const PROBED: [Origin; 3] = [Origin::Read, Origin::Written, Origin::Prefetched];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +104,7 @@ impl Packed {
             address: self.0 as u32,
             slots: self.slots(),
             is_filling: self.0 >> 51 & 1 == 1,
-            origin: Origin::ALL[(self.0 >> 52 & 0b11) as usize % Origin::ALL.len()],
+            origin: Origin::ALL[(self.0 >> 52 & 0b11) as usize],
             priority: Priority((self.0 >> 54) as u16),
         }
     }

@@ -15,7 +15,8 @@ use bytes::{Buf, BufMut};
 use weir_core::{PieceId, checksum};
 
 use crate::Cache;
-use crate::run::{Key, Packed, WINDOW_SLOTS};
+use crate::priority::Priority;
+use crate::run::{Key, Origin, Packed, Run, WINDOW_SLOTS};
 
 pub const SAVED_PAGE_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 12;
@@ -109,7 +110,12 @@ impl Cache {
                 }
                 is_next
             });
-            self.index.restore(&runs.collect::<Vec<_>>());
+            // Periods count from the node's start.
+            let renewed = |run: Run| match run.origin {
+                Origin::Kept => Run { priority: Priority::of_period(self.period), ..run },
+                _ => run,
+            };
+            self.index.restore(&runs.map(renewed).collect::<Vec<_>>());
         }
         (flags != LAST_PAGE).then_some(SavedPosition(next))
     }

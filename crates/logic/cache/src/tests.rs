@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
 use weir_host::Instant;
@@ -215,6 +216,55 @@ fn granules_are_grouped_as_far_as_a_volume_reads_them_together() {
         locality.group_blocks()
     };
     assert_eq!([1, 2, 4, 8].map(group_blocks_for), [8, 16, 32, 32]);
+}
+
+#[test]
+fn groups_are_found_even_if_most_are_read_only_once_and_much_of_the_volume_has_been() {
+    let group_blocks_for = |granules: u64| {
+        let (mut locality, mut counts) = (Locality::default(), ReadCounts::new(1 << 20));
+        let (mut rng, groups) = (SmallRng::seed_from_u64(1), 16_384 / granules);
+        let mut by_rank = Vec::from_iter(0..groups);
+        by_rank.shuffle(&mut rng);
+        let ranks = WeightedIndex::new((1..=groups / 2).map(|rank| (rank as f64).powf(-1.5))).unwrap();
+        for _ in 0..200_000 {
+            let group = by_rank[ranks.sample(&mut rng)];
+            let block = (group * granules + rng.random_range(0..granules)) * 8;
+            locality.count_read(&mut counts, VolumeId::default(), &(block..block + 1), Instant(0));
+        }
+        locality.group_blocks()
+    };
+    assert_eq!([1, 2, 4].map(group_blocks_for), [8, 16, 32]);
+}
+
+#[test]
+fn a_read_of_some_slots_that_were_written_together_makes_only_those_hot() {
+    let mut cache = cache(1000);
+    assert!(offer(&mut cache, PIECE, 0, Heat::UNREAD));
+    let found = cache.read(PIECE, 2..4, &Promotion::alone(Heat::of_reads(3)));
+    assert_eq!(Vec::from_iter(found.iter().map(|run| (run.indices(), run.address))), [(2..4, 2)]);
+    let reads = Vec::from_iter(cache.list_heat(PIECE).into_iter().map(|(_, heat)| heat.reads()));
+    assert_eq!(reads, [0, 0, 3, 3, 0, 0, 0, 0]);
+}
+
+#[test]
+fn kept_slots_evict_the_hottest_and_are_evicted_by_nothing_until_nobody_asks_for_them() {
+    let (mut cache, kept, rival) = (full_of(Heat::HOTTEST, 1000), PieceId(2), PieceId(3));
+    assert!((0..400).all(|granule| offer(&mut cache, kept, granule, Heat::KEPT)));
+    let mut next = 0;
+    let mut left_after_rivals = |cache: &mut Cache| {
+        for granule in next..next + 5000 {
+            (0..2).for_each(|_| _ = read_with(cache, rival, granule, Heat::HOTTEST));
+        }
+        next += 5000;
+        cache.count_pieces(kept).next().filter(|it| it.0 == kept).map_or(0, |it| it.1 / GRANULE)
+    };
+    (0..3).for_each(|_| cache.begin_period());
+    assert_eq!(left_after_rivals(&mut cache), 400);
+    assert_eq!(cache.keep(kept, 300 * GRANULE..401 * GRANULE).pop(), Some(400 * GRANULE..401 * GRANULE));
+    cache.begin_period();
+    assert_eq!(left_after_rivals(&mut cache), 100);
+    cache.demote(kept);
+    assert_eq!(left_after_rivals(&mut cache), 0);
 }
 
 #[test]

@@ -18,10 +18,13 @@ impl Heat {
     pub const BULK: Heat = Heat(1);
     /// Nobody has read the slot lately, but a guest wrote it. It is kept if such slots are proving useful.
     pub const UNREAD: Heat = Heat(2);
-    pub const HOTTEST: Heat = Heat(u8::MAX);
+    pub const HOTTEST: Heat = Heat(u8::MAX - 1);
+    /// The slot is of a volume that is [always](crate::FlashClass::Always) on flash, and is not evicted. Before version 11 this was
+    /// the hottest, which a node may keep for a while without harm.
+    pub const KEPT: Heat = Heat(u8::MAX);
 
     pub const fn of_reads(reads: u8) -> Self {
-        Self(reads.saturating_add(Self::UNREAD.0))
+        if reads < Self::HOTTEST.reads() { Self(reads + Self::UNREAD.0) } else { Self::HOTTEST }
     }
 
     pub const fn reads(self) -> u8 {

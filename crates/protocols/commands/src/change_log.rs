@@ -328,6 +328,9 @@ fn guarded(change: &VolumeChange) -> Change {
             ChangePolicy::NAME,
             Change::of([&call.name], if call.is_on { "compressed" } else { "not compressed" }),
         ),
+        VolumeChange::Flash(call) => {
+            (ChangePolicy::NAME, Change::of([&call.name], format!("flash {}", call.class)))
+        }
         VolumeChange::Tenant(call) => (SetTenant::NAME, new_tenant(call)),
         VolumeChange::Name(call) => (RenameVolume::NAME, renaming(call)),
     };

@@ -12,6 +12,7 @@ use crate::snapshots::{CreateSnapshots, RollBack};
 use crate::tenants::SetTenant;
 use crate::volumes::{
     CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume, ReserveSpace, SetCompression,
+    SetFlashClass,
 };
 
 /// The revisions of a volume that a caller has seen. One that is left out is not compared.
@@ -54,8 +55,9 @@ pub enum VolumeChange {
     /// This and the next are for the directory, if there is one.
     Tenant(SetTenant),
     Name(RenameVolume),
-    /// This has no call of its own.
+    /// This and the next have no calls of their own.
     Compression(SetCompression),
+    Flash(SetFlashClass),
 }
 
 /// Works like [`IfUnchanged`], for a change that a tenant's admin may make too.

@@ -67,6 +67,8 @@ pub struct Use {
     /// The space on the nodes, with copies, parity and garbage, but without what snapshots keep.
     pub raw_bytes: u64,
     pub snapshot_raw_bytes: u64,
+    /// What the nodes have cached of it and its snapshots.
+    pub flash_bytes: u64,
 }
 
 type Reader = Box<dyn Fn() -> HealthReport>;

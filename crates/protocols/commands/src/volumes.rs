@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, Policy, StoreId, VolumeId};
+use weir_core::{CellId, FlashClass, Policy, StoreId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::usage::{Caps, Usage};
@@ -25,6 +25,7 @@ pub struct CreateVolumes {
     /// By default, each volume goes to the cell with the most room.
     pub cell: Option<CellId>,
     pub stays_uncompressed: Added<11, ()>,
+    pub flash: Added<11, FlashClass>,
 }
 
 impl CreateVolumes {
@@ -74,6 +75,7 @@ pub struct VolumeReport {
     pub closed_for: Added<11, ClosedFor>,
     /// Whether some of the data that it can refer to lacks its full redundancy.
     pub is_degraded: Added<11, bool>,
+    pub flash: Added<11, OnFlash>,
 }
 
 /// Why a volume takes no client but a mover.
@@ -197,6 +199,23 @@ pub struct SetCompression {
     pub gate: Gate<11>,
     pub name: String,
     pub is_on: bool,
+}
+
+/// Gives a volume another class of flash. Its report shows how much is left to move.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetFlashClass {
+    pub gate: Gate<11>,
+    pub name: String,
+    pub class: FlashClass,
+}
+
+/// What a volume has of its cell's flash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OnFlash {
+    /// What the nodes' caches have of the extents that it and its snapshots keep.
+    pub cached_bytes: u64,
+    /// About how much has yet to be brought to flash, or taken off it, for its class.
+    pub left_bytes: u64,
 }
 
 /// The size of some live data, before redundancy.

@@ -87,7 +87,7 @@ impl Client {
         let is_like = |it: &Volume| {
             (it.size_bytes, it.policy, it.shared, &it.tenant)
                 == (create.size_bytes, create.policy, create.shared, &create.tenant)
-                && it.compress == create.compresses
+                && (it.compress, it.flash) == (create.compresses, create.flash)
                 && it.origin.is_none()
                 && create.cell.is_none_or(|cell| cell == it.cell)
         };

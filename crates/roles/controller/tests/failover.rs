@@ -49,6 +49,7 @@ fn join() -> Join {
 fn renew(session: SessionId) -> Renew {
     let counters = Counters::default();
     Renew {
+        flash: Default::default(),
         has_codes: Default::default(),
         session,
         seen: None,

@@ -65,6 +65,7 @@ enum Stage {
         shared: bool,
         tenant: Option<String>,
         stays_uncompressed: Added<11, ()>,
+        flash: Added<11, weir_core::FlashClass>,
     },
     There,
     Going,
@@ -291,11 +292,17 @@ impl VolumeIndex {
 
     /// Records new volumes. The names must be free, and `cells` must have one cell for each name.
     pub fn create(&mut self, call: &CreateVolumes, cells: &[CellId]) {
-        let CreateVolumes { size_bytes, policy, shared, stays_uncompressed, .. } = *call;
+        let CreateVolumes { size_bytes, policy, shared, stays_uncompressed, flash, .. } = *call;
         for (name, &cell) in call.names.iter().zip(cells) {
             assert!(!self.entries.contains_key(name), "a name is in one cell at a time");
-            let stage =
-                Stage::Coming { size_bytes, policy, shared, tenant: call.tenant.clone(), stays_uncompressed };
+            let stage = Stage::Coming {
+                size_bytes,
+                policy,
+                shared,
+                tenant: call.tenant.clone(),
+                stays_uncompressed,
+                flash,
+            };
             self.set(name, Some(Entry { cell, request: Some(call.request), stage }));
         }
     }

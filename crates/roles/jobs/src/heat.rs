@@ -47,9 +47,13 @@ impl CarriedHeat {
 
     /// Returns the heat as a `Put` carries it: one entry for each slot, or none if all are cold.
     pub fn of(&self, piece: usize, range: Range<u32>) -> Vec<Heat> {
-        let piece = if matches!(self.scheme, Scheme::Copies(_)) { 0 } else { piece };
+        // Only a first copy is kept.
+        let (piece, most) = match self.scheme {
+            Scheme::Copies(_) if piece > 0 => (0, Heat::HOTTEST),
+            _ => (piece, Heat::KEPT),
+        };
         let known = self.pieces.get(piece).map_or(&[][..], Vec::as_slice);
-        let heat = range.map(|at| known.get(at as usize).copied().unwrap_or(Heat::COLD));
+        let heat = range.map(|at| known.get(at as usize).map_or(Heat::COLD, |&heat| heat.min(most)));
         if heat.clone().all(|heat| heat == Heat::COLD) { Vec::new() } else { heat.collect() }
     }
 
@@ -74,7 +78,12 @@ fn heat_sources(build: &Build) -> Vec<(usize, usize)> {
     let replaced = build.targets.iter().map(|target| usize::from(target.index));
     match old {
         _ if !is_repair(build) => (0..old.width()).map(|piece| (piece, piece)).collect(),
-        Scheme::Copies(_) => replaced.map(|piece| (piece, piece)).collect(),
+        // Readers that are no nearer to one copy than to another use the first, and the second while that is unreachable.
+        Scheme::Copies(_) => {
+            let read_for =
+                |piece: usize| if piece == 0 && build.source.pieces[0].1.is_none() { 1 } else { piece };
+            replaced.map(read_for).map(|piece| (piece, piece)).collect()
+        }
         // Any of the stripe's other nodes may be caching a data piece that is unreachable.
         Scheme::Stripe(stripe) => replaced
             .filter(|&piece| piece < stripe.data())

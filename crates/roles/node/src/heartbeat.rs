@@ -96,6 +96,7 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
     let (mut earlier, mut rates) = (CounterSample::of(&node, &node.store()), NodeLoad::default());
     let (mut retries, mut first_reply) = (0, None::<(Incarnation, Instant)>);
     let (mut last_term_nonce, mut echo) = (None, Added::default());
+    let mut counted_until = weir_core::PieceId(0);
     loop {
         let store = node.store();
         let sample = CounterSample::of(&node, &store);
@@ -131,6 +132,10 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
             damaged: store.damaged(MAX_DAMAGED),
             trouble: store.trouble(),
             disks: node.disks.report(&store),
+            cached_pieces: Added::if_switched_on(
+                store.metadata_versions().cluster_version,
+                node.cache.count_pieces(counted_until),
+            ),
         };
 
         node.last_heartbeat.borrow_mut().load = heartbeat.load;
@@ -138,6 +143,7 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
         match controllers.try_each(&heartbeat, REPLY_TIMEOUT).await {
             Ok(Ok(heartbeat_reply)) => {
                 store.heartbeat_reply(heartbeat_reply, &heartbeat);
+                counted_until = heartbeat.cached_pieces.get().and_then(|it| it.until).unwrap_or_default();
                 node.accepted.set(Some((heartbeat.disk, heartbeat_reply.metadata_version.store)));
                 node.worker.keep_to_cell_of(heartbeat_reply.metadata_version.store);
                 if heartbeat_reply.is_provisional.get().is_some() {

@@ -27,7 +27,11 @@ impl Node {
             return Err(NodeError::Busy.into());
         }
         // Where misses are quick, so are decodes, and only what a client is waiting for is kept.
-        let hot = if self.cache.benefit.borrow().is_worth_filling() { &call.hot[..] } else { &[] };
+        let hot = if self.cache.is_worth_filling_with(call.hot.iter().map(|run| run.heat)) {
+            &call.hot[..]
+        } else {
+            &[]
+        };
         let shard = self.cache.shard_for(read.piece);
         let admitted =
             shard.as_ref().map_or(Vec::new(), |shard| admit(&mut shard.cache.borrow_mut(), call, hot));

@@ -13,6 +13,7 @@ use weir_wire::types::Counters;
 use weir_world::{Conditions, Latency};
 
 use crate::commands::CommandLoad;
+use crate::commands::random_flash_class;
 use crate::guest::{Workload, WorkloadProfile};
 use crate::nemesis::{Fault, Nemesis};
 use crate::random_choices::{RandomChoices, random_policy};
@@ -218,6 +219,11 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     };
     let gateways = cluster.shape.gateways;
     for volume in &volumes {
+        // This takes no number from the seed's sequence, so that recorded seeds keep their faults.
+        let class = random_flash_class(&mut rng.clone());
+        let operator = cluster.operator();
+        // The cell may have too little flash, or too old a version.
+        _ = cluster.wait("a class of flash", operator.client.set_flash_class(&(&volume.name).into(), class));
         let share = if tight || has_tiny_blocks || (is_lifelike && rng.random()) {
             rng.one_of([0.7, 1.0])
         } else {

@@ -42,6 +42,7 @@ impl Session {
             loop {
                 let (seen, counters, latencies, garbage, dying, waits, activity) = Default::default();
                 let renew = Renew {
+                    flash: Default::default(),
                     session: id,
                     seen,
                     cursor,

@@ -49,6 +49,32 @@ fn compression_is_on_by_default_and_a_clone_takes_the_setting_of_its_source() {
 }
 
 #[test]
+fn a_class_of_flash_is_given_at_creation_or_later_and_only_never_is_handed_down_to_clones() {
+    let cluster = Cluster::start(&spec("", &[128; 4]));
+    let class_of =
+        |name: &str| cluster.json(&format!("volume show {name}"))["flash"].as_str().unwrap().to_owned();
+    assert!(cluster.run("volume create archive --size 1MiB --flash never").contains("never on flash"));
+    cluster.store("database", 2, "");
+    assert_eq!([class_of("archive"), class_of("database")], ["never", "auto"]);
+    assert!(cluster.run("volume policy database --flash always --wait").contains("always on flash."));
+    cluster.run("snapshot create archive@old database@old");
+    cluster.run("volume clone archive@old cold");
+    cluster.run("volume clone database@old usual");
+    cluster.run("snapshot rollback database@old --yes");
+    assert_eq!(["cold", "usual", "database"].map(class_of), ["never", "auto", "always"]);
+    assert!(cluster.run("volume show database").contains("always, with "));
+    for (command, reason) in [
+        ("volume create large --size 1GiB --flash always", "more always on flash"),
+        ("volume grow database --size 1GiB", "more always on flash"),
+        ("volume policy database --flash often", "always, auto or never"),
+    ] {
+        let said = refuse(&mut cluster.command(command));
+        assert!(said.contains(reason), "{command}: {said}");
+    }
+    cluster.verify("g0", "database");
+}
+
+#[test]
 fn a_policy_that_is_weak_or_has_no_room_is_refused_and_changes_nothing() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
     let free_mib = cluster.json("status")["free_bytes"]["2"].as_u64().unwrap() / MIB;

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use weir_core::PieceId;
 use window::Window;
 
-use crate::run::{Key, MAX_RUN_SLOTS, Run, WINDOW_SLOTS};
+use crate::run::{Key, MAX_RUN_SLOTS, Origin, Run, WINDOW_SLOTS};
 
 /// What a window costs beyond its runs, with half a chunk unused, counted in runs.
 const WINDOW_WEIGHT: u32 = 32;
@@ -100,6 +100,18 @@ impl Index {
         })
     }
 
+    pub fn count_pieces(&self, from: PieceId) -> impl Iterator<Item = (PieceId, u32)> {
+        let counts = self.positions.starting_at((from, 0)).map(|(key, at)| (key.0, self.windows[at].slots));
+        let mut counts = counts.peekable();
+        std::iter::from_fn(move || {
+            let (piece, mut slots) = counts.next()?;
+            while let Some((_, more)) = counts.next_if(|&(next, _)| next == piece) {
+                slots += more;
+            }
+            Some((piece, slots))
+        })
+    }
+
     /// Finds an address for as many of `like`'s slots as fit together. There must be a free slot.
     pub fn place(&mut self, like: Run) -> Run {
         let slots = like.slots.min(MAX_RUN_SLOTS).min(WINDOW_SLOTS - like.first % WINDOW_SLOTS);
@@ -107,6 +119,7 @@ impl Index {
         let run = Run { address: taken.start, slots: taken.end - taken.start, ..like };
         let position = self.open_window(Window::key_for(run.key()));
         self.windows[position].insert(run);
+        self.windows[position].slots += run.slots;
         self.count(position, 1);
         run
     }
@@ -120,6 +133,7 @@ impl Index {
             if self.weight() < self.max_weight && self.free.claim(run.address, run.slots) {
                 let position = *window.get_or_insert_with(|| self.open_window(Window::key_for(run.key())));
                 self.windows[position].push(run);
+                self.windows[position].slots += run.slots;
                 added += 1;
             }
         }
@@ -146,6 +160,7 @@ impl Index {
                 let run = window.get(nth);
                 let freed = run.within(slots.clone());
                 self.free.give_back(freed.address..freed.address + freed.slots);
+                window.slots -= freed.slots;
                 let sides = [run.within(0..slots.start), run.within(slots.end..u32::MAX)];
                 for left in sides.into_iter().filter(|left| left.slots > 0) {
                     if let Some(nth) = unused.next() {
@@ -162,6 +177,19 @@ impl Index {
                 self.vacant.push(position as u32);
             }
             self.count(position, added - unused.len() as i32);
+        }
+    }
+
+    /// Cuts a run of this origin in two before the slot `at`, if there is memory for that.
+    pub fn split(&mut self, piece: PieceId, at: u32, origin: Origin) {
+        let Some((_, position)) = self.positions.overlapping(piece, &(at..at + 1)).next() else { return };
+        let (is_full, window) = (self.weight() >= self.max_weight, &mut self.windows[position]);
+        let Some(nth) = window.overlapping(&(at..at + 1)).next() else { return };
+        let run = window.get(nth);
+        if !is_full && run.origin == origin && run.first < at {
+            window.set(nth, run.within(0..at));
+            window.insert(run.within(at..u32::MAX));
+            self.count(position, 1);
         }
     }
 

@@ -11,6 +11,8 @@ pub struct Window {
     runs: Chunked<Packed>,
     /// No run has ever ended later than this, counted from the first slot.
     span: u32,
+    /// The slots of all its runs.
+    pub slots: u32,
 }
 
 impl Window {
@@ -19,7 +21,7 @@ impl Window {
     }
 
     pub fn new(key: Key) -> Self {
-        Self { key, runs: Chunked::default(), span: 1 }
+        Self { key, runs: Chunked::default(), span: 1, slots: 0 }
     }
 
     pub fn len(&self) -> usize {

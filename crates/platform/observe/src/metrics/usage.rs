@@ -68,4 +68,5 @@ fn add<const N: usize>(
     });
     gauge("raw_bytes", "The space on the nodes, apart from what snapshots keep.", |it| it.raw_bytes);
     gauge("snapshot_raw_bytes", "The space on the nodes that snapshots keep.", |it| it.snapshot_raw_bytes);
+    gauge("flash_bytes", "What the nodes have cached on flash, with that of snapshots.", |it| it.flash_bytes);
 }

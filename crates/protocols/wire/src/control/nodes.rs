@@ -45,6 +45,21 @@ pub struct Heartbeat {
     /// This says why the node can store nothing, if so: a sync has failed, or the real disk is full.
     pub trouble: Option<String>,
     pub disks: Disks,
+    pub cached_pieces: Added<11, CachedPieces>,
+}
+
+/// How many slots of each piece are in a node's cache. Its heartbeats go through all such pieces, again and again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CachedPieces {
+    /// These are all the pieces from this one on, which is zero at the start of a round.
+    pub from: PieceId,
+    /// Where the next heartbeat goes on, unless the round ends here.
+    pub until: Option<PieceId>,
+    pub slots: Vec<(PieceId, u32)>,
+}
+
+impl CachedPieces {
+    pub const MAX_PIECES: usize = 256;
 }
 
 /// What a node says about itself: its name, where it is, and how large it is.

@@ -108,6 +108,8 @@ pub struct Renew {
     pub portal: Added<10, crate::types::Portal>,
     /// The newest credit that the session has been given.
     pub credit: Added<10, Option<PieceId>>,
+    /// This comes with the `activity`, for the volumes that are always or never on flash.
+    pub flash: Added<11, Vec<FlashProgress>>,
 }
 
 impl Renew {
@@ -135,8 +137,19 @@ impl Renew {
             relies_on: Added::default(),
             portal: Added::default(),
             credit: Added::default(),
+            flash: Added::default(),
         }
     }
+}
+
+/// How far a volume is from what its [class](weir_core::FlashClass) asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FlashProgress {
+    pub volume: VolumeId,
+    /// The revision that has the class.
+    pub revision: u64,
+    /// At most about this much has yet to be brought to flash, or taken off it.
+    pub left_bytes: u64,
 }
 
 /// One volume's recent traffic, as its owner reports it.

@@ -36,6 +36,7 @@ weir_rpc::service! {
         113: ListHeat by Gateway => Vec<(u32, Heat)>,
         114: Prefetch by Gateway => (),
         115: Demote by Gateway => (),
+        116: Keep by Gateway => Result<Vec<(PieceId, Range<u32>)>, NodeError>,
         120: Inventory by Controller => Result<PieceList, NodeError>,
         121: SealAndDelete by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -298,6 +299,22 @@ pub struct HotRun {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Demote {
     pub pieces: Vec<PieceId>,
+}
+
+/// Has these slots [kept](Heat::KEPT) on flash. The reply lists those that were not there. The node has fetched them by then,
+/// if it holds their pieces and has the room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keep {
+    pub gate: Gate<11>,
+    /// That of the reads from spindles.
+    pub class: Class,
+    pub flow: Flow,
+    /// They have no more than [`Keep::MAX_SLOTS`] together.
+    pub ranges: Vec<(PieceId, Range<u32>)>,
+}
+
+impl Keep {
+    pub const MAX_SLOTS: u32 = MAX_CALL_SLOTS;
 }
 
 /// A reader is likely to want these slots next. The node may bring them to flash.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Added;
-use weir_core::{ExtentNumber, Policy, VolumeId};
+use weir_core::{ExtentNumber, FlashClass, Policy, VolumeId};
 
 use crate::types::usage::Caps;
 
@@ -15,6 +15,8 @@ pub struct VolumeInfo {
     pub policy: Policy,
     /// This is set if its blocks are not to be [compressed](Self::compresses).
     pub stays_uncompressed: Added<11, ()>,
+    /// This is set unless its [class](Self::flash_class) is the usual one.
+    pub flash: Added<11, FlashClass>,
     pub shared: bool,
     pub caps: Caps,
     /// A copy of its tenant's default caps, which the controller keeps up to date.
@@ -38,6 +40,15 @@ impl VolumeInfo {
     /// Whether a flush tries to compress its blocks.
     pub fn compresses(&self) -> bool {
         self.stays_uncompressed.get().is_none()
+    }
+
+    pub fn flash_class(&self) -> FlashClass {
+        self.flash.get().copied().unwrap_or_default()
+    }
+
+    /// Returns the `flash` of its snapshots and their clones.
+    pub fn flash_handed_down(&self) -> Added<11, FlashClass> {
+        if self.flash_class().handed_down() == FlashClass::Auto { Added::default() } else { self.flash }
     }
 
     pub fn caps_in_force(&self) -> Caps {

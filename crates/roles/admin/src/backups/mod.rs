@@ -167,6 +167,7 @@ impl Client {
             tenant,
             cell,
             stays_uncompressed: Default::default(),
+            flash: Default::default(),
         };
         creation.check()?;
         if cell.is_none() && self.cells().await?.len() > 1 {

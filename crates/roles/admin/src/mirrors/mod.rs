@@ -83,6 +83,7 @@ impl Client {
                 tenant,
                 cell: number,
                 stays_uncompressed: if compresses { Added::default() } else { Added::new(gate, ()) },
+                flash: Added::default(),
             };
             match self.order(&creation).await {
                 Err(why) if why.class.is_worth_retrying() => return Err(why.in_part()),

@@ -4,7 +4,7 @@ use serde::Serialize;
 use weir_commands::snapshots::CloneSnapshot;
 use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, Policy, VolumeId};
+use weir_core::{CellId, FlashClass, Policy, VolumeId};
 
 use crate::sighting::seen;
 use crate::{Client, Named, RequestId, Result};
@@ -15,6 +15,7 @@ pub struct Create {
     pub size_bytes: u64,
     pub policy: Policy,
     pub compresses: bool,
+    pub flash: FlashClass,
     pub shared: bool,
     pub tenant: Option<String>,
     /// By default, each volume goes to the cell with the most room.
@@ -43,18 +44,34 @@ pub struct Cloned {
 
 impl Client {
     /// Creates all of the volumes, or none.
-    pub async fn create_volumes(&self, request: &RequestId, create: Create) -> Result<Created> {
-        let Create { names, size_bytes, policy, compresses, shared, tenant, cell } = create;
+    pub async fn create_volumes(&self, id: &RequestId, create: Create) -> Result<Created> {
+        let Create { names, size_bytes, policy, compresses, flash, shared, tenant, cell } = create;
         let settings = (&names, size_bytes, policy, shared, &tenant, cell);
         let (request, stays_uncompressed) = match compresses {
-            true => (request.number("create", settings), Added::default()),
+            true => (id.number("create", settings), Added::default()),
             false => {
                 let gate = self.gate_of_cells_for(cell).await?;
-                (request.number("create uncompressed", settings), Added::new(gate, ()))
+                (id.number("create uncompressed", settings), Added::new(gate, ()))
             }
         };
-        let call =
-            CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell, stays_uncompressed };
+        let (request, flash) = match flash {
+            FlashClass::Auto => (request, Added::default()),
+            class => (
+                id.number("create with a class of flash", (request, class)),
+                Added::new(self.gate_of_cells_for(cell).await?, class),
+            ),
+        };
+        let call = CreateVolumes {
+            request,
+            names,
+            size_bytes,
+            policy,
+            shared,
+            tenant,
+            cell,
+            stays_uncompressed,
+            flash,
+        };
         self.order(&call).await?;
         Ok(Created { created: call.names })
     }

@@ -25,7 +25,7 @@ use futures::future::join;
 pub use held_names::HeldName;
 pub use paths::NvmeTarget;
 pub use report::{Attachment, Volume, VolumeInUse};
-pub use rewrite::{Converting, Flattening, policy_of};
+pub use rewrite::{Converting, Flattening, NewStorage, policy_of};
 pub use settings::{Given, Grown, LossAccepted, Renamed};
 use weir_commands::admin::DescribeVolume;
 use weir_commands::directory::WATCH_EVERY;

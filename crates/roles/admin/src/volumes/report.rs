@@ -47,6 +47,11 @@ pub struct Volume {
     pub compress: bool,
     /// What compression saves of the data that it and its snapshots keep, before redundancy.
     pub compression: Compression,
+    pub flash: weir_core::FlashClass,
+    /// What the nodes have cached of it and its snapshots.
+    pub flash_bytes: u64,
+    /// About how much has yet to be brought to flash, or taken off it, for its class.
+    pub flash_left_bytes: u64,
     pub shared: bool,
     pub caps: Caps,
     /// Its own caps, and its tenant's default for each that it lacks.
@@ -129,6 +134,9 @@ impl Volume {
             export: report.export_name(),
             reserved_bytes: report.info.reserved_bytes.get().map_or(0, |&it| it.min(report.info.size_bytes)),
             compress: report.info.compresses(),
+            flash: report.info.flash_class(),
+            flash_bytes: report.flash.get().map_or(0, |it| it.cached_bytes),
+            flash_left_bytes: report.flash.get().map_or(0, |it| it.left_bytes),
             compression: report.compression.get().copied().unwrap_or_default(),
             caps_in_force: report.info.caps_in_force(),
             attachments_revision: report.attachments.revision,

@@ -6,7 +6,7 @@ use serde::Serialize;
 use weir_commands::guarded::VolumeChange;
 use weir_commands::snapshots::FlattenVolume;
 use weir_commands::volumes::ChangePolicy;
-use weir_core::{Policy, PolicyError};
+use weir_core::{FlashClass, Policy, PolicyError};
 use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
@@ -14,6 +14,15 @@ use crate::sighting::seen;
 use crate::{Client, Named, Progress, Result, Wait};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What is left out stays as it is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NewStorage<'a> {
+    pub copies: Option<u8>,
+    pub stripe: Option<&'a str>,
+    pub compresses: Option<bool>,
+    pub flash: Option<FlashClass>,
+}
 
 #[derive(Debug, Serialize)]
 pub struct Converting {
@@ -23,6 +32,9 @@ pub struct Converting {
     pub copies: u8,
     pub stripe: Option<String>,
     pub compress: bool,
+    pub flash: FlashClass,
+    /// About how much has yet to be brought to flash, or taken off it.
+    pub flash_left_bytes: u64,
     /// The data that does not have the new policy yet.
     pub converting_bytes: u64,
 }
@@ -76,15 +88,22 @@ impl Client {
         let (cell, info) = self.change_settings(volume, copies.is_none() || stripe.is_none(), plan).await?;
         let (name, policy) = (info.name.clone(), info.policy);
         let mut progress = Progress::default();
-        let converting_bytes = loop {
+        let (converting_bytes, flash_left_bytes) = loop {
             let now = cell.describe_again(&info).await.map_err(AdminError::in_part)?;
             if now.info.policy != policy {
                 return Err(
                     refusal!(Overtaken, "'{name}' has been given {} meanwhile", now.info.policy).volume(name)
                 );
             }
-            let Some(tell) = wait.filter(|_| now.converting_bytes > 0) else { break now.converting_bytes };
-            tell(progress.note_left(now.converting_bytes));
+            if now.info.flash != info.flash {
+                let class = now.info.flash_class();
+                return Err(
+                    refusal!(Overtaken, "'{name}' has been given flash {class} meanwhile").volume(name)
+                );
+            }
+            let left = (now.converting_bytes, now.flash.get().map_or(0, |it| it.left_bytes));
+            let Some(tell) = wait.filter(|_| left != (0, 0)) else { break left };
+            tell(progress.note_left(left.0 + left.1));
             self.host().sleep(POLL_INTERVAL).await;
         };
         let stripe = policy.stripe().map(|stripe| stripe.to_string());
@@ -94,23 +113,32 @@ impl Client {
             copies: policy.copies(),
             stripe,
             compress: info.compresses(),
+            flash: info.flash_class(),
+            flash_left_bytes,
             converting_bytes,
         })
     }
 
-    /// Compression is changed first, since the policy may be waited for. If the policy is refused, compression stays changed.
-    pub async fn change_policy_and_compression(
+    /// Flash and compression are changed first, since the policy may be waited for. If that is refused, they stay changed.
+    pub async fn change_storage(
         &self,
         volume: &Named,
-        copies: Option<u8>,
-        stripe: Option<&str>,
-        compresses: Option<bool>,
+        new: NewStorage<'_>,
         wait: Wait<'_>,
     ) -> Result<Converting> {
-        let Some(is_on) = compresses else { return self.change_policy(volume, copies, stripe, wait).await };
+        let NewStorage { copies, stripe, compresses, flash } = new;
+        if compresses.is_none() && flash.is_none() {
+            return self.change_policy(volume, copies, stripe, wait).await;
+        }
         let volume = self.volume(volume).await?;
         changed(volume.policy, copies, stripe)?;
-        self.set_compression(&volume.named(), is_on).await?;
+        if let Some(class) = flash {
+            self.set_flash_class(&volume.named(), class).await?;
+        }
+        if let Some(is_on) = compresses {
+            let set = self.set_compression(&volume.named(), is_on).await;
+            set.map_err(|why| if flash.is_some() { why.in_part() } else { why })?;
+        }
         self.change_policy(&volume.named(), copies, stripe, wait).await.map_err(AdminError::in_part)
     }
 

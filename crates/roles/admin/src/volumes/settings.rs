@@ -7,7 +7,8 @@ use weir_commands::guarded::{GrowIfUnchanged, IfUnchanged, Revisions, VolumeChan
 use weir_commands::names::RenameVolume;
 use weir_commands::recovery::{AcceptLoss, SignReturned};
 use weir_commands::tenants::SetTenant;
-use weir_commands::volumes::{GrowVolume, ReserveSpace, SetCompression};
+use weir_commands::volumes::{GrowVolume, ReserveSpace, SetCompression, SetFlashClass};
+use weir_core::FlashClass;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::types::VolumeInfo;
@@ -108,6 +109,7 @@ impl Client {
                 decider.order(&IfUnchanged { gate: Gate::early(), volume, revisions, change }).await
             }
             VolumeChange::Compression(_) => Err(refusal!(NeedsUpgrade, "compression needs release 0.4.0")),
+            VolumeChange::Flash(_) => Err(refusal!(NeedsUpgrade, "classes of flash need release 0.4.0")),
             VolumeChange::Caps(call) => decider.order(&call).await,
             VolumeChange::Policy(call) => decider.order(&call).await,
             VolumeChange::Reservation(call) => decider.order(&call).await,
@@ -155,6 +157,20 @@ impl Client {
         let plan = |info: &mut VolumeInfo| {
             info.stays_uncompressed = if is_on { Added::default() } else { Added::new(gate, ()) };
             Ok(VolumeChange::Compression(SetCompression { gate, name: info.name.clone(), is_on }))
+        };
+        Ok(self.change_settings(volume, true, plan).await?.1)
+    }
+
+    /// Its blocks are brought to flash, or taken off it, in the background.
+    pub async fn set_flash_class(&self, volume: &Named, class: FlashClass) -> Result<VolumeInfo> {
+        let (cell, report) = self.describe_to_change(volume).await?;
+        if report.info.flash_class() == class {
+            return volume.revisions.check(&report.info, &report.attachments).map(|()| report.info);
+        }
+        let gate = cell.gate_of_version_11().await?;
+        let plan = |info: &mut VolumeInfo| {
+            info.flash = if class == FlashClass::Auto { Added::default() } else { Added::new(gate, class) };
+            Ok(VolumeChange::Flash(SetFlashClass { gate, name: info.name.clone(), class }))
         };
         Ok(self.change_settings(volume, true, plan).await?.1)
     }

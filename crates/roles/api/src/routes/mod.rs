@@ -34,6 +34,7 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(settings::grow_volume))
         .routes(routes!(settings::cap_volume))
         .routes(routes!(settings::set_compression))
+        .routes(routes!(settings::set_flash))
         .routes(routes!(settings::reserve_space))
         .routes(routes!(settings::set_policy))
         .routes(routes!(settings::set_tenant))

@@ -152,6 +152,28 @@ pub async fn set_compression(
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct NewFlash {
+    flash: super::volumes::Flash,
+}
+
+/// Keep all of a volume on flash, only what is read most, or nothing
+///
+/// The volume's `flash_left_bytes` falls to zero as that is done. If the cell has too little flash, the code is `no_flash`.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/flash", params(("volume" = Name, Path), Unchanged), request_body = NewFlash, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn set_flash(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(seen): Asking<Unchanged>,
+    Body(new): Body<NewFlash>,
+) -> Reply<Volume> {
+    changed(caller, seen.volume(name), async move |client, volume| {
+        client.set_flash_class(volume, new.flash.into()).await
+    })
+    .await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewTenant {
     /// With null, the volume belongs to no tenant.
     #[serde(deserialize_with = "Option::deserialize")]

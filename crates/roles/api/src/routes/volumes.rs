@@ -8,6 +8,7 @@ use weir_admin::ensure::WantedClone;
 use weir_admin::volumes;
 use weir_admin::volumes::{Create, policy_of};
 use weir_core::CellId;
+use weir_core::FlashClass;
 use weir_wire::refusal;
 
 use super::attachments::Attachment;
@@ -37,6 +38,11 @@ pub struct Volume {
     compress: bool,
     /// What compression saves of the data that it and its snapshots keep, before redundancy.
     saved_bytes: u64,
+    flash: Flash,
+    /// What the nodes have cached of it and its snapshots.
+    flash_bytes: u64,
+    /// About how much has yet to be brought to flash, or taken off it, for its class.
+    flash_left_bytes: u64,
     /// Whether several attachments may write at once.
     shared: bool,
     #[schema(required)]
@@ -61,6 +67,35 @@ pub struct Volume {
     settings_revision: u64,
 }
 
+/// Whether all of a volume is kept on flash, only what is read most, or nothing.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Flash {
+    Always,
+    Auto,
+    Never,
+}
+
+impl From<FlashClass> for Flash {
+    fn from(class: FlashClass) -> Self {
+        match class {
+            FlashClass::Always => Self::Always,
+            FlashClass::Auto => Self::Auto,
+            FlashClass::Never => Self::Never,
+        }
+    }
+}
+
+impl From<Flash> for FlashClass {
+    fn from(flash: Flash) -> Self {
+        match flash {
+            Flash::Always => Self::Always,
+            Flash::Auto => Self::Auto,
+            Flash::Never => Self::Never,
+        }
+    }
+}
+
 impl From<volumes::Volume> for Volume {
     fn from(it: volumes::Volume) -> Self {
         Self {
@@ -76,6 +111,9 @@ impl From<volumes::Volume> for Volume {
             stripe: it.stripe,
             compress: it.compress,
             saved_bytes: it.compression.saved_bytes,
+            flash: it.flash.into(),
+            flash_bytes: it.flash_bytes,
+            flash_left_bytes: it.flash_left_bytes,
             shared: it.shared,
             tenant: it.tenant,
             caps: it.caps.into(),
@@ -152,6 +190,8 @@ pub struct NewVolume {
     stripe: Option<String>,
     /// Whether its data is compressed as it goes cold. By default it is.
     compress: Option<bool>,
+    /// By default it is `auto`. So is that of a clone, unless its source has `never`.
+    flash: Option<Flash>,
     /// Whether several attachments may write at once. It cannot be changed later.
     #[serde(default)]
     shared: bool,
@@ -174,11 +214,17 @@ pub async fn create_volume(
     _: Asking<Nothing>,
     Body(new): Body<NewVolume>,
 ) -> Made<Volume> {
-    let NewVolume { size_bytes, source, copies, stripe, compress, shared, tenant, cell } = new;
+    let NewVolume { size_bytes, source, copies, stripe, compress, flash, shared, tenant, cell } = new;
     let tenant = tenant.map(|name| name.0).or(caller.tenant());
     let caller = caller.cloning(source.clone());
     let create = async move |client: &weir_admin::Client| match (source, size_bytes) {
-        (Some(_), _) if copies.is_some() || stripe.is_some() || compress.is_some() || cell.is_some() => {
+        (Some(_), _)
+            if copies.is_some()
+                || stripe.is_some()
+                || compress.is_some()
+                || flash.is_some()
+                || cell.is_some() =>
+        {
             Err(refusal!(InvalidRequest, "a clone has the policy and the cell of its source"))
         }
         (Some(source), _) => {
@@ -193,6 +239,7 @@ pub async fn create_volume(
                     size_bytes,
                     policy,
                     compresses,
+                    flash: flash.map_or(FlashClass::Auto, Into::into),
                     shared,
                     tenant,
                     cell,

@@ -230,6 +230,9 @@ impl ControllerState {
 
     pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), AdminError> {
         let volume = self.volumes.find(&call.name);
+        if let Ok(id) = volume {
+            self.check_flash_to_resize(&self.volumes[id].record.info, call.size_bytes)?;
+        }
         self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)?;
         volume.map(|volume| self.hide_growth_until_saved(volume))
     }
@@ -287,6 +290,7 @@ impl ControllerState {
         )?;
         if was_deleted {
             self.readmit_reservation(call.volume);
+            self.readmit_to_flash(call.volume);
             let is_own = |volumes: &Volumes, clone| self.versions.is_clone_of(volumes, clone, call.volume);
             self.volumes.disown_clones(&mut self.cx, &call.name, is_own);
         }

@@ -15,6 +15,7 @@ mod disks;
 mod evictions;
 mod extents;
 mod fences;
+mod flash;
 mod guarded;
 mod keys;
 mod leases;
@@ -138,6 +139,7 @@ pub struct ControllerState {
     rebalancing: Rebalancing,
     scrubbing: Scrubbing,
     surveys: Surveys,
+    flash: flash::FlashUse,
 
     /// The sum of what nodes and gateways have reported, and of what the controller has counted itself.
     counters: Counters,
@@ -223,6 +225,7 @@ impl ControllerState {
             rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::new(records.inconsistent, records.wrong_parity.into_keys().collect()),
             surveys: Surveys::default(),
+            flash: Default::default(),
             counters: Counters::default(),
             latencies: Latencies::default(),
             expiries: Expiries::default(),
@@ -289,6 +292,7 @@ impl ControllerState {
         self.keep_time();
         if self.takes_commands() {
             self.volumes.watch_default_caps(&mut self.cx, &mut self.sessions, &mut self.tenants);
+            self.watch_flash_classes();
         }
         self.replace_root_key();
         self.watch_marks();

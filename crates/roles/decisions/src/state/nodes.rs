@@ -53,6 +53,7 @@ impl ControllerState {
         self.follow_node_change(id, change);
         self.note_copy_room(&beat.profile.name, beat.disks.copy_room.get().copied());
         self.space.note_free_entries(id, beat.disks.free_entries.get().copied());
+        beat.cached_pieces.get().inspect(|cached| self.note_cached_pieces(id, cached));
         let disks = self.nodes.update_disks(&mut self.cx, id, beat.disks);
         self.recheck_on(id, disks.extents);
         if disks.affects_node {

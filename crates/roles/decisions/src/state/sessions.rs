@@ -74,6 +74,7 @@ impl ControllerState {
                 self.sessions.tell(&mut self.cx, id, Notification::Deleted(volume));
             }
         }
+        renew.flash.get().into_iter().flatten().for_each(|&progress| self.note_flash_progress(id, progress));
         for activity in renew.activity {
             if self.volumes.owner_of(&self.sessions, activity.volume) == Some(id) {
                 if self.is_validated() {

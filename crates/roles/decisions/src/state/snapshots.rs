@@ -175,6 +175,14 @@ impl ControllerState {
         if self.volumes.is_repeated_rollback(*request, targets)? {
             return Ok(());
         }
+        let info_of = |id| &self.volumes[id].record.info;
+        let kept =
+            targets.iter().filter(|it| info_of(it.volume).flash_class() == weir_core::FlashClass::Always);
+        let growth =
+            kept.map(|it| info_of(it.snapshot).size_bytes.saturating_sub(info_of(it.volume).size_bytes));
+        if let more_bytes @ 1.. = growth.fold(0, u64::saturating_add) {
+            self.check_flash_for(more_bytes)?;
+        }
         for (id, &RollbackTarget { volume, snapshot }) in
             self.cell.take_volume_ids(&mut self.cx, targets.len())?.zip(targets)
         {

@@ -7,7 +7,7 @@ use weir_commands::names::RenameVolume;
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::{CreateVolumes, SetCompression};
 use weir_core::compat::{Added, Gate};
-use weir_core::{ExtentId, VolumeId};
+use weir_core::{ExtentId, FlashClass, VolumeId};
 use weir_wire::control::Garbage;
 use weir_wire::types::usage::Caps;
 use weir_wire::types::{Keeping, VolumeInfo};
@@ -20,8 +20,17 @@ use crate::records::VolumeRecord;
 impl ControllerState {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), AdminError> {
         call.check()?;
-        let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell, stays_uncompressed } =
-            call;
+        let CreateVolumes {
+            request,
+            names,
+            size_bytes,
+            policy,
+            shared,
+            tenant,
+            cell,
+            stays_uncompressed,
+            flash,
+        } = call;
         if let Some(other) = cell.filter(|&cell| cell != self.cell.id()) {
             return Err(refusal!(
                 NoSuchCell,
@@ -34,10 +43,13 @@ impl ControllerState {
             return Ok(());
         }
         self.cell.check_store(self.cx.now)?;
-        if stays_uncompressed.get().is_some() {
+        if stays_uncompressed.get().is_some() || flash.get().is_some() {
             Gate::<11>::open(self.cell.cluster_version())?;
         }
         self.space.check_has_domains_for(policy)?;
+        if flash.get() == Some(&FlashClass::Always) {
+            self.check_flash_for(size_bytes.saturating_mul(names.len() as u64))?;
+        }
         self.check_can_record(names.len())?;
         self.tenants.check_quota(
             &self.volumes,
@@ -54,6 +66,7 @@ impl ControllerState {
                 caps: Caps::default(),
                 default_caps: Default::default(),
                 stays_uncompressed,
+                flash,
                 reserved_bytes: Default::default(),
                 revision: 0,
                 tenant: tenant.clone(),

@@ -333,6 +333,7 @@ fn snapshot_record(
         is_snapshot: true,
         is_flattening: false,
         is_deleted: false,
+        flash: head.info.flash_handed_down(),
         ..head.info.clone()
     };
     VolumeRecord { is_listed: false, holding: head.holding, ..head.copied_as(info, request) }

@@ -30,7 +30,10 @@ impl VolumeIndex {
         for (name, entry) in entries.filter(|(_, entry)| entry.cell == cell) {
             let request = entry.request.unwrap_or_default();
             match (&entry.stage, unclaimed.remove(name).is_some()) {
-                (&Stage::Coming { size_bytes, policy, shared, ref tenant, stays_uncompressed }, false) => {
+                (
+                    &Stage::Coming { size_bytes, policy, shared, ref tenant, stays_uncompressed, flash },
+                    false,
+                ) => {
                     let call = || CreateVolumes {
                         request,
                         names: Vec::new(),
@@ -40,6 +43,7 @@ impl VolumeIndex {
                         tenant: tenant.clone(),
                         cell: Some(cell),
                         stays_uncompressed,
+                        flash,
                     };
                     create.entry(request).or_insert_with(call).names.push(name.clone());
                 }

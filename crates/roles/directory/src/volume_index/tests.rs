@@ -16,6 +16,7 @@ fn call(request: u64) -> CreateVolumes {
         tenant: None,
         cell: None,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     }
 }
 

@@ -31,6 +31,8 @@ use crate::single_flight::SingleFlight;
 
 /// The extents of one volume.
 pub struct Extents {
+    /// How often an extent has got other pieces.
+    pub new_layouts: Cell<u64>,
     ownership: Rc<Ownership>,
     lineage: Lineage,
     has_other_creators: bool,
@@ -113,6 +115,7 @@ impl Extents {
         let table = ExtentTable::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
         Self {
             lineage: grant.lineage.clone(),
+            new_layouts: Cell::new(0),
             has_other_creators: grant.lineage.spans().any(|span| span.creator != grant.info.id),
             descriptions,
             above_cleaners_outputs: Cell::new(ExtentNumber(0)),
@@ -222,6 +225,8 @@ impl Extents {
 
     /// The length comes with the layout, since a stripe cannot be read without its length.
     fn replace_layout(&self, extent: &Extent) {
+        let old = self.get(extent.number).map(|old| old.layout);
+        self.new_layouts.update(|count| count + u64::from(old.as_ref() != Some(&extent.layout)));
         self.change(extent.number, |entry, layout| {
             (*layout, entry.version) = (extent.layout.clone(), extent.version);
             self.lost.borrow_mut().remove(&extent.number);
@@ -270,7 +275,10 @@ impl Extents {
     }
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
-        self.all().get(number)
+        let extent = self.all().get(number)?;
+        // A template has readers everywhere, and is cached once for them all.
+        let prefers_nearest = self.ownership.limits.prefers_nearest_copy() && !self.is_template(number);
+        Some(ExtentLayout { prefers_nearest, ..extent })
     }
 
     /// Whether any of these slots is on record as lost.

@@ -66,6 +66,8 @@ pub struct ExtentLayout {
     pub squeezed_from: Option<u32>,
     pub has_twin: bool,
     pub layout: Layout,
+    /// Otherwise its first copy is read. Only [`Extents::get`](super::Extents::get) can tell.
+    pub prefers_nearest: bool,
 }
 
 impl ExtentLayout {
@@ -137,6 +139,7 @@ impl ExtentTable {
         };
         let layout = Layout::new(scheme, (0..scheme.width()).map(piece));
         Some(ExtentLayout {
+            prefers_nearest: true,
             slots,
             squeezed_from,
             has_twin,
@@ -344,7 +347,10 @@ mod tests {
         let numbers: Vec<_> = model.keys().copied().collect();
         for (number, (entry, layout)) in model {
             let Entry { slots, squeezed_from, has_twin, .. } = entry;
-            assert_eq!(table.get(number), Some(ExtentLayout { slots, squeezed_from, has_twin, layout }));
+            assert_eq!(
+                table.get(number),
+                Some(ExtentLayout { slots, squeezed_from, has_twin, layout, prefers_nearest: true })
+            );
         }
         table.remove(&numbers);
         assert_eq!(table.memory_bytes(), 0);
@@ -361,7 +367,13 @@ mod tests {
             table.put(entry, &layout);
             assert_eq!(
                 table.get(entry.number),
-                Some(ExtentLayout { slots: entry.slots, squeezed_from: None, has_twin: false, layout })
+                Some(ExtentLayout {
+                    slots: entry.slots,
+                    squeezed_from: None,
+                    has_twin: false,
+                    layout,
+                    prefers_nearest: true
+                })
             );
         }
     }

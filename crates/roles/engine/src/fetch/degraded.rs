@@ -77,7 +77,7 @@ impl ExtentReader {
     }
 
     /// Whether to ask a second copy at once. A granule that is hardly ever read is probably not on flash, and the
-    /// quicker of two spindles is slow far less often than either.
+    /// quicker of two spindles is slow far less often than either. But what is new to this gateway in a template, others have read.
     pub(super) fn is_worth_an_immediate_hedge(&self, first: Location, piece_read: &PieceRead) -> bool {
         let has_copies = || {
             self.extent_for(first, piece_read).is_ok_and(|extent| extent.layout.scheme().data_pieces() == 1)
@@ -86,7 +86,8 @@ impl ExtentReader {
             .read
             .promotion
             .is_some_and(|promotion| promotion.heat <= HARDLY_READ && !promotion.is_repeat)
-            && self.may_hedge(first, piece_read)
+            && piece_read.read.class == Class::Client
+            && !self.extents.is_template(first.extent())
             && has_copies()
             && self.nodes().immediate_hedges.spend(1)
     }

@@ -14,6 +14,7 @@ mod degraded;
 mod examination;
 mod heat;
 mod index_cache;
+mod keeping;
 mod lost;
 mod peers;
 mod preferred;
@@ -26,6 +27,7 @@ mod squeezed;
 mod stalls;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::pin::pin;
 use std::rc::Rc;
@@ -48,7 +50,9 @@ pub use rewarming::{AbsentPieces, Stretch, Wanted};
 use rustc_hash::FxHashMap;
 use squeezed::Numbering;
 use weir_core::slot::{Tag, are_intact, bytes_of};
-use weir_core::{BitmapShape, ExtentNumber, Geometry, Heat, Promotion, VolumeId};
+use weir_core::{
+    BitmapShape, ExtentNumber, FlashClass, Geometry, Heat, NodeId, PieceId, Promotion, VolumeId,
+};
 use weir_format::protection::Revealed;
 use weir_host::{Backoff, Host, Instant};
 use weir_rpc::{Call, LinkError};
@@ -219,6 +223,8 @@ pub struct ExtentReader {
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
     decoding: SingleFlight<(Stretch, bool)>,
     hot_stretches: RefCell<HotStretches>,
+    /// The nodes that have been asked to keep slots of a piece on flash, with its extent.
+    keepers: RefCell<BTreeSet<(NodeId, PieceId, ExtentNumber)>>,
     reported_false_slot_at: Cell<Option<Instant>>,
 }
 
@@ -238,6 +244,7 @@ impl ExtentReader {
             indexes_on_flash: RefCell::default(),
             decoding: SingleFlight::default(),
             hot_stretches: RefCell::default(),
+            keepers: RefCell::default(),
             reported_false_slot_at: Cell::new(None),
         }
     }
@@ -369,6 +376,10 @@ impl ExtentReader {
             preferred_piece(&extent, place, options.rotation, self.nodes()).ok_or(Failure::Gone)?;
         let count = count.min(in_order.end - place);
         let promotion = options.within(place - in_order.start, in_order.end - place - count).promotion;
+        let class = self.ownership.limits.flash_class();
+        let promotion = promotion
+            .filter(|_| class != FlashClass::Never)
+            .map(|promotion| Promotion { heat: class.heat_for(promotion.heat), ..promotion });
         Ok(PieceRead {
             index,
             node,

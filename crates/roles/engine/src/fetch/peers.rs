@@ -27,7 +27,7 @@ impl ExtentReader {
             places.rotate_left(rotation as usize);
             places.sort_by_key(|&place| (node_at(place).is_ejected(), node_at(place).is_late_with_reads()));
         } else {
-            places.sort_by_key(|&place| node_at(place).rank());
+            places.sort_by_key(|&place| node_at(place).rank_if(self.ownership.limits.prefers_nearest_copy()));
         }
         places
     }

@@ -1,4 +1,6 @@
 //! Chooses which piece a slot is read from. It is always the same one, so that only that piece's node promotes it.
+//!
+//! Of several copies it is the nearest, or else the first.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -24,12 +26,12 @@ pub(super) fn preferred_piece(
     rotation: u32,
     nodes: &Nodes,
 ) -> Option<PreferredPiece> {
-    piece_by_rank(extent, slot, rotation, nodes, Node::rank)
+    piece_by_rank(extent, slot, rotation, nodes, |node| node.rank_if(extent.prefers_nearest))
 }
 
 /// Returns the piece that a slot is read from when all is well.
 pub(super) fn usual_piece(extent: &ExtentLayout, slot: u32, nodes: &Nodes) -> Option<PreferredPiece> {
-    piece_by_rank(extent, slot, 0, nodes, Node::distance)
+    piece_by_rank(extent, slot, 0, nodes, |node| extent.prefers_nearest.then(|| node.distance()))
 }
 
 fn piece_by_rank<R: Ord>(

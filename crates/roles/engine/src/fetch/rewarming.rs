@@ -11,6 +11,7 @@ use bytes::Bytes;
 use weir_core::compat::Added;
 use weir_core::slot::are_intact;
 use weir_core::{ExtentNumber, Heat, Layout, NodeId, Piece, PieceId, Scheme};
+use weir_format::runs::Rectangle;
 use weir_wire::node::{Class, Flow, HotRun, Read, Rewarm, Source};
 
 use super::preferred::usual_piece;
@@ -51,6 +52,15 @@ pub enum Wanted<'a> {
     Rebuilt(&'a BTreeSet<PieceId>),
 }
 
+impl Wanted<'_> {
+    fn has(self, piece: &Piece) -> bool {
+        match self {
+            Wanted::Away(nodes) => nodes.contains(&piece.node),
+            Wanted::Rebuilt(pieces) => pieces.contains(&piece.id),
+        }
+    }
+}
+
 /// The layouts of one volume that name a node which is away.
 pub struct AbsentPieces(Vec<(ExtentNumber, Layout)>);
 
@@ -88,18 +98,30 @@ impl ExtentReader {
         rebuilt
     }
 
+    /// Lists what the extents answer for that are usually read from a `wanted` piece.
+    pub fn rectangles_on(&self, wanted: Wanted) -> Vec<Rectangle> {
+        let extents = self.extents.all();
+        let is_wanted =
+            |extent: ExtentLayout| self.usual_pieces(&extent).iter().any(|piece| wanted.has(piece));
+        let numbers = extents.numbers().filter(|&number| self.extents.get(number).is_some_and(is_wanted));
+        numbers.filter_map(|number| self.extents.rectangle_of(number)).collect()
+    }
+
+    /// Returns the pieces that an extent is read from when all is well.
+    pub(super) fn usual_pieces<'a>(&self, extent: &'a ExtentLayout) -> &'a [Piece] {
+        &extent.layout.pieces()[match extent.layout.scheme() {
+            Scheme::Copies(_) => {
+                usual_piece(extent, 0, self.nodes()).map_or(0..0, |copy| copy.index..copy.index + 1)
+            }
+            Scheme::Stripe(stripe) => 0..stripe.data(),
+        }]
+    }
+
     /// Notes a hot slot for rewarming, if it is `wanted`. Returns whether it is.
     pub fn note_hot_slot(&self, at: Location, heat: Heat, wanted: Wanted) -> bool {
         let Some((extent, place)) = self.find_place(at) else { return false };
-        let is_wanted = |piece: &Piece| match wanted {
-            Wanted::Away(nodes) => nodes.contains(&piece.node),
-            Wanted::Rebuilt(pieces) => pieces.contains(&piece.id),
-        };
-        if !extent.layout.pieces().iter().any(is_wanted) {
-            return false;
-        }
         let usual = usual_piece(&extent, place, self.nodes());
-        let Some(usual) = usual.filter(|usual| is_wanted(&extent.layout.pieces()[usual.index])) else {
+        let Some(usual) = usual.filter(|usual| wanted.has(&extent.layout.pieces()[usual.index])) else {
             return false;
         };
         let is_rebuilt = matches!(wanted, Wanted::Rebuilt(_));
@@ -234,15 +256,9 @@ impl ExtentReader {
     /// Lists each piece whose slots a substitute may have on flash for one of the nodes that are `back`, with that substitute.
     pub fn pieces_kept_for(&self, back: &[NodeId]) -> Vec<(Rc<Node>, PieceId)> {
         let (extents, mut kept) = (self.extents.all(), Vec::new());
-        for extent in extents.numbers().filter_map(|number| extents.get(number)) {
+        for extent in extents.numbers().filter_map(|number| self.extents.get(number)) {
             let (pieces, scheme) = (extent.layout.pieces(), extent.layout.scheme());
-            let read_from = match scheme {
-                Scheme::Copies(_) => {
-                    usual_piece(&extent, 0, self.nodes()).map_or(0..0, |copy| copy.index..copy.index + 1)
-                }
-                Scheme::Stripe(stripe) => 0..stripe.data(),
-            };
-            for usual in pieces[read_from].iter().filter(|piece| back.contains(&piece.node)) {
+            for usual in self.usual_pieces(&extent).iter().filter(|piece| back.contains(&piece.node)) {
                 for other in pieces.iter().filter(|other| other.id != usual.id) {
                     let piece = if let Scheme::Copies(_) = scheme { other.id } else { usual.id };
                     kept.push((self.nodes().get(other.node), piece));

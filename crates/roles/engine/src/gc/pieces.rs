@@ -70,6 +70,8 @@ impl Part {
 pub struct Pieces {
     /// See [`Put::is_urgent`].
     pub is_urgent: Added<10, ()>,
+    /// Otherwise the first copy is the one that will be read.
+    pub prefers_nearest: bool,
     /// It must not change once a part has been sent, or the next could overtake that.
     pub lane: Lane,
     scheme: Scheme,
@@ -83,6 +85,7 @@ impl Pieces {
     pub fn new(layout: &Layout, capacity_slots: u32, nodes: &Nodes) -> Self {
         Self {
             is_urgent: Added::default(),
+            prefers_nearest: true,
             lane: Lane::Bulk,
             scheme: layout.scheme(),
             pieces: layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
@@ -95,7 +98,11 @@ impl Pieces {
     pub fn put(&mut self, part: Part, last: bool) -> impl Future<Output = Result<(), Unwritten>> + use<> {
         let (capacity_slots, at, is_urgent) = (self.capacity_slots, self.sent_slots, self.is_urgent);
         self.sent_slots += part.piece_slots();
-        let nearest = self.pieces.iter().min_by_key(|(_, node)| node.rank()).map(|&(piece, _)| piece);
+        let nearest = self
+            .pieces
+            .iter()
+            .min_by_key(|(_, node)| node.rank_if(self.prefers_nearest))
+            .map(|&(piece, _)| piece);
         let put = |((piece, node), (unit, heat)): (&(PieceId, Rc<Node>), _)| {
             // Only the copy that is read belongs on flash.
             let is_read = matches!(self.scheme, Scheme::Stripe(_)) || Some(*piece) == nearest;

@@ -241,6 +241,13 @@ impl Replacer {
     /// Returns the heat with which to write an entry. It keeps its place on flash, and a block gets one if the rest of its
     /// granule is being read.
     pub(super) fn heat_of(&self, name: Name, on_flash: Heat) -> Heat {
+        let info = self.ownership.limits.info();
+        let on_flash = match info.flash_class() {
+            weir_core::FlashClass::Never => Heat::COLD,
+            // A snapshot moves the blocks that it shares with its volume.
+            weir_core::FlashClass::Auto if !info.is_snapshot => on_flash.min(Heat::HOTTEST),
+            _ => on_flash,
+        };
         on_flash.max(match name.key.subject() {
             Subject::Block(block) => {
                 Some(self.reader.heat_of(block)).filter(|&it| it > Heat::UNREAD).unwrap_or(Heat::COLD)
@@ -393,6 +400,7 @@ impl Replacer {
                 {
                     self.begin(job, memory).await;
                     let mut pieces = Pieces::new(layout, capacity_slots, &cell.nodes);
+                    pieces.prefers_nearest = self.ownership.limits.prefers_nearest_copy();
                     pieces.lane = self.ownership.lane_for_background();
                     if cell.space().crowding() > 0.0 {
                         pieces.is_urgent = Added::always(());

@@ -64,8 +64,12 @@ impl Remainder {
                 was_sent: true,
             };
             let (first, sent_at) = (extent.take(&entry, host.now()), host.now());
-            let mut answers =
-                extent.send(host, &[Sent { first, sent_at, entry }], self.ownership.info.id.into());
+            let mut answers = extent.send(
+                host,
+                &[Sent { first, sent_at, entry }],
+                self.ownership.info.id.into(),
+                self.ownership.limits.prefers_nearest_copy(),
+            );
             if let Ok(Ok(_)) = host.timeout(timeout, poll_fn(|cx| answers.poll(cx, host.now()))).await {
                 extent.acknowledge(count);
                 locations.extend((0..count).map(|nth| first.plus(nth)));

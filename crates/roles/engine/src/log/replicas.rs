@@ -127,10 +127,14 @@ impl OpenExtent<Replicas> {
 
     /// Sends consecutive entries as one append. A large one is first signed on another thread. It leaves only when its
     /// answers are [polled](Answers::poll_sent), as do those behind it.
-    pub fn send(&mut self, host: &Host, entries: &[Sent], flow: Flow) -> Answers {
+    pub fn send(&mut self, host: &Host, entries: &[Sent], flow: Flow, prefers_nearest: bool) -> Answers {
         let (opened, copies) = (self.copies.metadata_version.take(), &self.copies.copies);
         // Only the copy that this gateway will read from is told what is hot.
-        let reader = copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
+        let reader = copies
+            .iter()
+            .enumerate()
+            .min_by_key(|(_, copy)| copy.node.rank_if(prefers_nearest))
+            .map(|(at, _)| at);
         let calls = copies.iter().enumerate().map(|(index, copy)| {
             let call = Append {
                 piece: copy.piece,

@@ -270,7 +270,9 @@ impl PagedMap {
     /// Returns the heat with which pages are read and written. A map that does not fit in memory belongs on flash,
     /// where it takes a few thousandths of the data's size.
     pub fn page_heat(&self) -> Heat {
-        if self.is_under_pressure.get() { Heat::HOTTEST } else { Heat::COLD }
+        // Pages die without a word to their nodes, so they are not kept until they have been found to be live.
+        let earned = if self.is_under_pressure.get() { Heat::HOTTEST } else { Heat::COLD };
+        self.ownership.limits.flash_class().heat_for(earned).min(Heat::HOTTEST)
     }
 
     /// Takes a [step](BlockMap::step_clock) towards making room, because the cache is full.

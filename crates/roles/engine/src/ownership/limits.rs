@@ -90,6 +90,15 @@ impl VolumeLimits {
         self.info().policy
     }
 
+    /// All of a volume that is always on flash might not fit on the node beside its gateway. First copies are spread by flash.
+    pub fn prefers_nearest_copy(&self) -> bool {
+        self.flash_class() != weir_core::FlashClass::Always
+    }
+
+    pub fn flash_class(&self) -> weir_core::FlashClass {
+        self.info().flash_class()
+    }
+
     pub fn is_flattening(&self) -> bool {
         self.info().is_flattening
     }

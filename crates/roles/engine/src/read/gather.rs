@@ -28,6 +28,8 @@ use crate::stopwatch;
 /// A node answers a call only when it has read and checked all of it.
 const MAX_BATCH_SLOTS: u32 = Geometry::UNIT_SLOTS;
 const CALLS_AT_ONCE: usize = 64;
+/// A span of a [template](super::template) that is this long is read alone, so that other clones can share the read.
+const LEAST_SHARED_SLOTS: u32 = 16;
 
 /// A span that lies in one piece, and what it takes to check its slots.
 struct Wanted {
@@ -117,7 +119,9 @@ impl Reader {
 
     /// Plans a read of as much of the start of a span as is in one piece.
     fn plan_read(&self, span: &Span, caching: Caching) -> Option<SpanRead> {
-        if self.extent_reader.must_compare(span.first.extent()) {
+        let is_worth_sharing =
+            span.slots >= LEAST_SHARED_SLOTS && self.extents.is_template(span.first.extent());
+        if is_worth_sharing || self.extent_reader.must_compare(span.first.extent()) {
             return None;
         }
         let options = self.options_for(span, caching);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use weir_cache::volume::{
     Counted, Elsewhere, GRANULE_BLOCKS, neighbourhood_of, prefetches_for, promotion_among, promotion_for,
 };
-use weir_core::{Heat, Promotion, VolumeId};
+use weir_core::{FlashClass, Heat, Promotion, VolumeId};
 use weir_format::extent::{Name, Subject};
 use weir_wire::node::{Class, Prefetch};
 
@@ -48,9 +48,11 @@ impl Caching {
 }
 
 impl Reader {
-    /// Returns the heat of a block's granule, which is at least [`Heat::UNREAD`].
+    /// Returns the heat with which a block is written, by the reads of its granule and the volume's class.
     pub fn heat_of(&self, block: u64) -> Heat {
-        self.locality.borrow().heat_of(&self.read_counts.borrow(), self.ownership.info.id, block)
+        let earned =
+            self.locality.borrow().heat_of(&self.read_counts.borrow(), self.ownership.info.id, block);
+        self.ownership.limits.flash_class().heat_for(earned)
     }
 
     /// Returns the heat of the version of the block that lies `at`, counting the reads of all the volumes that share
@@ -72,10 +74,11 @@ impl Reader {
         let now = self.ownership.cell.latency.last_reading();
         let counted =
             self.locality.borrow_mut().count_read(&mut self.read_counts.borrow_mut(), creator, blocks, now);
-        if counted == Counted::Again {
+        let is_cached_by_heat = self.ownership.limits.flash_class() == FlashClass::Auto;
+        if counted == Counted::Again && is_cached_by_heat {
             self.note_doubled_counts(creator, blocks);
         }
-        if counted == Counted::First {
+        if counted == Counted::First && is_cached_by_heat {
             let stretch = self.locality.borrow_mut().claim_stretch(blocks, now);
             stretch.into_iter().for_each(|stretch| self.prefetch_elsewhere(stretch, blocks.end - 1));
         }

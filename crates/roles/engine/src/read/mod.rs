@@ -5,6 +5,7 @@
 //! [`template`]. The [hot] blocks are kept in memory.
 
 mod ahead;
+mod class;
 mod gather;
 mod harvest;
 mod hints;
@@ -99,6 +100,7 @@ pub struct Reader {
     read_counts: Rc<RefCell<ReadCounts>>,
     hot: ReadCacheShare,
     due: Due,
+    class: class::ClassState,
     /// The reads under way that keep rewritten blocks on flash.
     warming_reads: Cell<u32>,
     blocks_ahead: AheadBudget,
@@ -129,6 +131,7 @@ impl Reader {
             read_counts,
             hot,
             due: Due::default(),
+            class: Default::default(),
             warming_reads: Cell::new(0),
             blocks_ahead,
             slots_per_block: Cell::new(1.0),

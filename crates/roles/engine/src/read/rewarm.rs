@@ -6,21 +6,24 @@
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use weir_core::{Heat, NodeId};
-use weir_format::extent::Name;
+use weir_core::{ExtentNumber, FlashClass, Heat, NodeId};
+use weir_format::extent::{Key, Name, Subject};
+use weir_format::runs::Rectangle;
 use weir_host::{Host, Instant};
 use weir_wire::node::Demote;
 
 use super::Reader;
 use crate::cell::Nodes;
+use crate::extents::Location;
 use crate::fetch::{AbsentPieces, Stretch, Wanted};
 use crate::map::KnownGranule;
+use crate::map::page::FANOUT;
 
 /// These granules are rewarmed first.
 const HOT: RangeInclusive<Heat> = Heat::of_reads(3)..=Heat::HOTTEST;
@@ -51,6 +54,10 @@ const DEMOTED_PER_CALL: usize = 256;
 
 /// Rewarms what the `readers`' volumes were reading from the nodes that are `away`.
 pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
+    readers.iter().for_each(|reader| reader.hurry_keeping());
+    let readers = Vec::from_iter(
+        readers.into_iter().filter(|it| it.ownership.limits.flash_class() == FlashClass::Auto),
+    );
     let Some(nodes) = readers.first().map(|reader| &reader.ownership.cell.nodes) else { return };
     let absent =
         readers.iter().map(|reader| (Rc::downgrade(reader), reader.extent_reader.pieces_on(&away))).collect();
@@ -102,7 +109,7 @@ async fn make_pass(
     began: Instant,
 ) -> u32 {
     let seen = Cell::new(0);
-    let mut leaves = known_leaves(readers).inspect(|_| seen.update(|seen| seen + 1)).peekable();
+    let mut leaves = wanted_leaves(readers, wanted).inspect(|_| seen.update(|seen| seen + 1)).peekable();
     while leaves.peek().is_some_and(|(reader, _)| is_still(wanted, &reader.ownership.cell.nodes)) {
         rewarm_in_order(host, plan(host, readers, &mut leaves, wanted, &heats).await, began).await;
     }
@@ -131,10 +138,47 @@ async fn rewarm_in_order(host: &Host, stretches: Vec<(&Reader, Stretch)>, began:
     running.count().await;
 }
 
-fn known_leaves(readers: &[Rc<Reader>]) -> impl Iterator<Item = (&Reader, u64)> {
-    readers
-        .iter()
-        .flat_map(|reader| reader.map.borrow().known_leaves().into_iter().map(move |leaf| (&**reader, leaf)))
+/// A leaf of a map, and the births that its blocks have if they are in an extent with a wanted piece.
+struct WantedLeaf {
+    number: u64,
+    births: Rc<[Range<ExtentNumber>]>,
+}
+
+/// Lists the leaves in memory that may point into an extent with a `wanted` piece. Each such extent has a few leaves, or all.
+fn wanted_leaves<'a>(
+    readers: &'a [Rc<Reader>],
+    wanted: Wanted<'a>,
+) -> impl Iterator<Item = (&'a Reader, WantedLeaf)> {
+    readers.iter().flat_map(move |reader| {
+        let (mut ahead, mut known) =
+            (reader.extent_reader.rectangles_on(wanted), reader.map.borrow().known_leaves());
+        ahead.sort_unstable_by_key(|rectangle| Reverse(rectangle.keys().start));
+        known.sort_unstable();
+        let (mut around, mut births) = (Vec::<Rectangle>::new(), Rc::<[_]>::from([]));
+        known.into_iter().filter_map(move |number| {
+            let [first, last] = [0, FANOUT - 1].map(|nth| Key::of(Subject::Block(number * FANOUT + nth)));
+            let mut has_changed = around.extract_if(.., |it| it.keys().end <= first).count() > 0;
+            while let Some(rectangle) = ahead.pop_if(|it| it.keys().start <= last) {
+                around.extend((first < rectangle.keys().end).then_some(rectangle));
+                has_changed = true;
+            }
+            if has_changed {
+                births = joined(around.iter().map(|it| it.births()).collect()).into();
+            }
+            (!around.is_empty()).then(|| (&**reader, WantedLeaf { number, births: births.clone() }))
+        })
+    })
+}
+
+/// Sorts the ranges, and joins those that overlap.
+fn joined(mut ranges: Vec<Range<ExtentNumber>>) -> Vec<Range<ExtentNumber>> {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, last| {
+        let overlaps = next.start <= last.end;
+        last.end = if overlaps { last.end.max(next.end) } else { last.end };
+        overlaps
+    });
+    ranges
 }
 
 fn is_still(wanted: Wanted, nodes: &Nodes) -> bool {
@@ -147,13 +191,13 @@ fn is_still(wanted: Wanted, nodes: &Nodes) -> bool {
 async fn plan<'a>(
     host: &Host,
     readers: &'a [Rc<Reader>],
-    leaves: impl Iterator<Item = (&'a Reader, u64)>,
+    leaves: impl Iterator<Item = (&'a Reader, WantedLeaf)>,
     wanted: Wanted<'_>,
     heats: &RangeInclusive<Heat>,
 ) -> Vec<(&'a Reader, Stretch)> {
     let mut slots = 0;
     for (seen, (reader, leaf)) in (1usize..).zip(leaves) {
-        slots += reader.note_hot_slots(leaf, wanted, heats);
+        slots += reader.note_hot_slots(&leaf, wanted, heats);
         if slots >= MAX_SLOTS || !is_still(wanted, &reader.ownership.cell.nodes) {
             break;
         } else if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
@@ -173,6 +217,7 @@ async fn plan<'a>(
 pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<NodeId>) {
     let mut by_substitute = BTreeMap::new();
     for reader in readers {
+        reader.hurry_keeping();
         for (substitute, piece) in reader.extent_reader.pieces_kept_for(&back) {
             by_substitute.entry(substitute.id).or_insert_with(|| (substitute, Vec::new())).1.push(piece);
         }
@@ -188,17 +233,24 @@ pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<Node
 
 impl Reader {
     /// Notes the blocks of a leaf that have one of the `heats` and are `wanted`, and returns how many there are.
-    fn note_hot_slots(&self, leaf: u64, wanted: Wanted, heats: &RangeInclusive<Heat>) -> usize {
+    fn note_hot_slots(&self, leaf: &WantedLeaf, wanted: Wanted, heats: &RangeInclusive<Heat>) -> usize {
+        let may_be_wanted = |born: &Location| {
+            let next = leaf.births.partition_point(|births| births.end <= born.extent());
+            leaf.births.get(next).is_some_and(|births| births.start <= born.extent())
+        };
         let note = |KnownGranule { first_block, is_marked, entries }| {
-            let Some(&first) = entries.iter().flatten().next() else { return 0 };
+            let Some(first) = entries.iter().flatten().copied().find(may_be_wanted) else { return 0 };
             // The counts stay behind when a volume moves to another thread.
             let heat = self.heat_at(first_block, first).max(Heat::of_reads(u8::from(is_marked)));
-            let names =
-                (first_block..).zip(entries).filter_map(|(block, at)| Some(Name::block(block, (*at)?)));
-            let hot =
-                names.filter(|_| heats.contains(&heat)).flat_map(|name| self.extent_reader.slots_of(name));
-            hot.filter(|&at| self.extent_reader.note_hot_slot(at, heat, wanted)).count()
+            if !heats.contains(&heat) {
+                return 0;
+            }
+            let names = (first_block..)
+                .zip(entries)
+                .filter_map(|(block, at)| Some(Name::block(block, at.filter(may_be_wanted)?)));
+            let slots = names.flat_map(|name| self.extent_reader.slots_of(name));
+            slots.filter(|&at| self.extent_reader.note_hot_slot(at, heat, wanted)).count()
         };
-        self.map.borrow().known_granules(leaf).map(note).sum()
+        self.map.borrow().known_granules(leaf.number).map(note).sum()
     }
 }

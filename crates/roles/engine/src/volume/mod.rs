@@ -367,6 +367,7 @@ impl Volume {
             self.log.drop_abandoned();
             self.log.wake_writer();
         }
+        self.reader.follow_flash_class();
         self.keeper.tick();
         self.flatten_if_wanted();
         // The keeper may be waiting for the controller.

@@ -44,6 +44,7 @@ impl Dispatcher {
                 waits,
                 activity,
                 shut_outs,
+                flash,
                 session: _,
                 seen: _,
                 cursor: _,
@@ -65,6 +66,10 @@ impl Dispatcher {
             renew.dying.extend(dying);
             renew.activity.extend(activity);
             renew.shut_outs.extend(shut_outs);
+            match (renew.flash.get_mut(), flash.get()) {
+                (Some(all), more) => all.extend(more.into_iter().flatten()),
+                (None, _) => renew.flash = flash,
+            }
             // Several shards may complain of the same dead link.
             for wait in waits {
                 if renew.waits.len() < MAX_WAITS_REPORTED && !renew.waits.contains(&wait) {

@@ -97,6 +97,12 @@ impl Shard {
             volume.report(renew, everything);
             renew.activity.extend(metered.and_then(|metered| volume.activity(metered)));
         }
+        if metered.is_some() {
+            let progress =
+                self.routes.owned_within(&cell).into_iter().filter_map(|it| it.reader.flash_progress());
+            renew.flash =
+                weir_core::compat::Added::if_switched_on(cell.settings().cluster_version, progress.collect());
+        }
         renew.waits.extend(cell.nodes.dead_link_warning());
         renew
             .shut_outs

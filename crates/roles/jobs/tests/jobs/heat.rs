@@ -38,3 +38,14 @@ fn a_drained_copy_takes_only_its_own_heat_along() {
     cluster.repair(&[2]).unwrap();
     assert_eq!(cluster.new_heat(2), [(2, Heat::of_reads(4))]);
 }
+
+#[test]
+fn a_first_copy_that_is_rebuilt_gets_the_heat_of_the_copy_that_was_read_in_its_place() {
+    let mut cluster = Cluster::holding("3", 100);
+    cluster.lose(0);
+    (1..3).for_each(|copy| {
+        drop(cluster.node(copy).heat.insert(id(copy), vec![(copy as u32, Heat::of_reads(4))]))
+    });
+    cluster.repair(&[0]).unwrap();
+    assert_eq!(cluster.new_heat(0), [(1, Heat::of_reads(4))]);
+}

@@ -29,6 +29,7 @@ use weir_cache::Reserved;
 use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
 use weir_host::{Host, Signal, Task};
+use weir_wire::control::CachedPieces;
 
 use crate::format::SaltedSlots;
 use crate::store::{Observer, Store};
@@ -134,16 +135,47 @@ impl FlashCache {
 
     /// Remembers the heat that an append has brought, unless the node is getting too many large ones.
     pub fn note_appended(&self, piece: PieceId, first: u32, heat: &[Heat]) {
-        if !heat.is_empty() && self.bulk_budget.borrow_mut().allows(heat.len() as u32, self.host.now()) {
+        let is_allowed = || self.bulk_budget.borrow_mut().allows(heat.len() as u32, self.host.now());
+        if !heat.is_empty() && (heat.contains(&Heat::KEPT) || is_allowed()) {
             self.note_journaled(piece, first, heat.iter().copied());
         }
     }
 
     /// Remembers the heat of slots that are in the journal, or are about to be, until they leave it.
-    pub fn note_journaled(&self, piece: PieceId, first: u32, heat: impl ExactSizeIterator<Item = Heat>) {
-        if self.benefit.borrow().is_worth_filling() {
+    pub fn note_journaled(
+        &self,
+        piece: PieceId,
+        first: u32,
+        heat: impl ExactSizeIterator<Item = Heat> + Clone,
+    ) {
+        if self.is_worth_filling_with(heat.clone()) {
             self.journaled.borrow_mut().raise(piece, first, heat);
         }
+    }
+
+    pub fn is_worth_filling_with(&self, mut heat: impl Iterator<Item = Heat>) -> bool {
+        self.benefit.borrow().is_worth_filling() || heat.any(|heat| heat == Heat::KEPT)
+    }
+
+    /// Keeps those of the slots that are cached from being evicted, and returns the others.
+    pub fn keep(&self, piece: PieceId, slots: Range<u32>) -> Vec<Range<u32>> {
+        match self.shard_for(piece) {
+            _ if slots.is_empty() => Vec::new(),
+            Some(shard) => shard.cache.borrow_mut().keep(piece, slots),
+            None => vec![slots],
+        }
+    }
+
+    /// Counts the cached slots of the next few pieces.
+    pub fn count_pieces(&self, from: PieceId) -> CachedPieces {
+        let mut counts = BTreeMap::new();
+        for (shard, _) in self.shards.borrow().iter() {
+            for (piece, slots) in shard.cache.borrow().count_pieces(from).take(CachedPieces::MAX_PIECES + 1) {
+                *counts.entry(piece).or_default() += slots;
+            }
+        }
+        let until = counts.keys().nth(CachedPieces::MAX_PIECES).copied();
+        CachedPieces { from, until, slots: counts.into_iter().take(CachedPieces::MAX_PIECES).collect() }
     }
 
     /// Caches those of `slots` that the policy admits, and returns them. `heat` has one entry for each slot,
@@ -158,7 +190,7 @@ impl FlashCache {
 
     /// Like [`FlashCache::offer`], for slots that the store has written. Only those that it keeps are copied.
     pub fn offer_stored(&self, slots: &SaltedSlots, indices: Range<u32>, heat: &[Heat]) {
-        let is_offered = heat.len() == indices.len() && self.benefit.borrow().is_worth_filling();
+        let is_offered = heat.len() == indices.len() && self.is_worth_filling_with(heat.iter().copied());
         let Some(shard) = self.shard_for(slots.piece).filter(|_| is_offered) else { return };
         let reserved = shard.cache.borrow_mut().offer(slots.piece, indices.start, heat);
         reserved.iter().for_each(|&run| shard.fill(&[run], run.first, Some(&slots.plain(run.indices()))));

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::join3;
 use weir_cache::{Cache, Run};
-use weir_core::{Heat, PieceId, slot};
+use weir_core::{FlashClass, Heat, PieceId, slot};
 use weir_device::Device;
 use weir_host::{Host, Signal};
 
@@ -23,9 +23,9 @@ pub struct Shard {
     /// The reserved runs whose slots have arrived and are waiting to be written.
     pub(super) unwritten: RefCell<Vec<(Run, Bytes)>>,
     pub(super) more_unwritten: Signal,
-    /// This is raised when runs have been written or given up.
+    /// This is raised when runs have been written, given up or forgotten.
     pub filled: Signal,
-    /// Whether runs have been written since the index was last saved.
+    /// Whether runs have been written or forgotten since the index was last saved.
     pub(super) is_unsaved: Cell<bool>,
     pub(super) is_writing: Cell<bool>,
     /// It is about to be replaced by a smaller one, and begins no further write.
@@ -53,7 +53,14 @@ impl Shard {
 
     pub(super) async fn run(self: Rc<Self>, store: Rc<Store>, inherited_index: Option<Vec<u8>>) {
         self.restore_index(&store, inherited_index).await;
-        join(self.write_for_ever(), self.save_for_ever()).await;
+        join3(self.write_for_ever(), self.save_for_ever(), self.age_kept_slots()).await;
+    }
+
+    async fn age_kept_slots(&self) {
+        loop {
+            self.host.sleep(FlashClass::RENEWED_WITHIN).await;
+            self.cache.borrow_mut().begin_period();
+        }
     }
 
     pub(super) fn is_on(&self, region: &CacheRegion) -> bool {
@@ -68,7 +75,11 @@ impl Shard {
     }
 
     pub(super) fn forget(&self, piece: PieceId, slots: Range<u32>) -> Heat {
-        self.cache.borrow_mut().forget(piece, slots)
+        let heat = self.cache.borrow_mut().forget(piece, slots);
+        if heat > Heat::COLD && !self.is_unsaved.replace(true) {
+            self.filled.raise();
+        }
+        heat
     }
 
     /// Returns where the slot with this address lies.

@@ -64,6 +64,7 @@ impl Site {
             size_bytes,
             policy,
             compresses: true,
+            flash: Default::default(),
             shared,
             tenant: None,
             cell,

@@ -15,6 +15,7 @@ use rand::rngs::SmallRng;
 
 use self::lifecycle::Disk;
 pub(crate) use self::operator::{Operator, change_policy};
+pub(crate) use self::tuner::random_flash_class;
 use crate::random_choices::RandomChoices;
 use crate::{Cluster, Volume};
 

@@ -58,6 +58,7 @@ pub(super) fn creation_of(volume: &Volume) -> Create {
         tenant: None,
         cell: None,
         compresses: true,
+        flash: Default::default(),
     }
 }
 

@@ -21,6 +21,7 @@ impl Cluster {
             tenant: None,
             cell: None,
             stays_uncompressed: Default::default(),
+            flash: Default::default(),
         };
         self.ask_front(&create).expect("a volume that the cluster can hold");
         Rc::new(Volume::new(&self.timeline, name, blocks, policy, shared))

@@ -141,7 +141,7 @@ impl PeakTrial {
         let guests = Vec::from_iter((0..self.volumes).map(create));
         cluster
             .world
-            .block_on(join_all(guests.iter().map(|it| it.disk.plain().fill_patiently(&cluster, blocks))));
+            .block_on(join_all(guests.iter().map(|it| it.disk.plain().fill_patiently(&cluster, blocks, 1))));
 
         let stretched = |seconds: f64| (seconds / self.rate) as u32;
         let (skew, drift) = (self.skew, 0.0);

@@ -3,11 +3,11 @@
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{self, policy_of};
-use weir_core::CellId;
 use weir_core::size::Size;
+use weir_core::{CellId, FlashClass};
 
 use super::line_with_uri;
-use super::policy::Switch;
+use super::policy::{Switch, in_words};
 use super::size::volume_size;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
@@ -31,6 +31,9 @@ pub struct Create {
     /// Whether data is compressed as it goes cold. Turn it off if sizes must not show how well it compresses
     #[arg(long, value_enum, default_value_t = Switch::On)]
     compress: Switch,
+    /// Whether all of each is kept on flash, only what is read most, or nothing
+    #[arg(long, value_name = "always|auto|never", default_value_t)]
+    flash: FlashClass,
     // It lets several clients write at once, a gain that has not been measured. It is off because two VMs on one
     // ordinary file system destroy it. Turn it on for a cluster file system, or for a tool that writes over several
     // connections. See journal/one-writer.md.
@@ -47,20 +50,21 @@ pub struct Create {
 
 impl Create {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { names, size, copies, stripe, compress, shared, tenant, cell } = self;
+        let Self { names, size, copies, stripe, compress, flash, shared, tenant, cell } = self;
         let policy = policy_of(copies, stripe.as_deref())?;
         let create = volumes::Create {
             names,
             size_bytes: size.0,
             policy,
             compresses: compress == Switch::On,
+            flash,
             shared,
             tenant,
             cell: cell.map(CellId),
         };
         client.begin_cells_if_all_are_new().await?;
         let made = client.create_volumes(&client.new_request(), create).await?;
-        let said = format!("Created {}: {size}, {policy}.", some_of(&made.created));
+        let said = format!("Created {}: {size}, {policy}{}.", some_of(&made.created), in_words(flash));
         let uri = line_with_uri(client, &made.created).await;
         output.show(&made, || format!("{said}{uri}"))
     }

@@ -97,6 +97,7 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
         ("clients", if clients.is_empty() { "none".into() } else { some_of(clients) }),
         ("stored", format!("{}, as of the last checkpoint", Size(volume.stored_bytes))),
         ("compressed", compression(volume)),
+        ("flash", flash(volume)),
         ("raw space", raw),
         ("extents", format!("{}, of which {} in stripes", volume.extents, volume.striped_extents)),
         (
@@ -139,6 +140,16 @@ fn sharing(volume: &Volume) -> impl Iterator<Item = (&'static str, String)> {
         },
     ];
     facts.into_iter().flatten()
+}
+
+fn flash(volume: &Volume) -> String {
+    let (class, cached, left) = (volume.flash, Size(volume.flash_bytes), Size(volume.flash_left_bytes));
+    match class {
+        weir_core::FlashClass::Always if left.0 > 0 => {
+            format!("{class}, with {cached} on it and up to {left} yet to come")
+        }
+        _ => format!("{class}, with {cached} on it"),
+    }
 }
 
 fn compression(volume: &Volume) -> String {

@@ -15,6 +15,7 @@ fn all_changes(user: &User, volume: &Value) -> Vec<String> {
         "{volume}" | "size" => format!(r#"{{"size_bytes": {}}}"#, 64 * MIB),
         "policy" => r#"{"copies": 2}"#.into(),
         "compression" => r#"{"compress": true}"#.into(),
+        "flash" => r#"{"flash": "auto"}"#.into(),
         "reservation" => r#"{"reserved_bytes": 0}"#.into(),
         "tenant" => r#"{"tenant": null}"#.into(),
         "rename" => format!(r#"{{"name": "other", "lasting_id": {}}}"#, volume["lasting_id"]),

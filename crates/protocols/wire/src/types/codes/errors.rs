@@ -204,6 +204,8 @@ codes! {
     ErrorClass::NoRoom => {
         /// There is too little free space for the change.
         NoSpace = "no_space",
+        /// The cell has too little flash for the volumes that are to be always on it.
+        NoFlash = "no_flash",
         /// The cell has too few failure domains for a policy, or would have after the change.
         TooFewFailureDomains = "too_few_failure_domains",
         /// The tenant would have more than its quota.

@@ -23,6 +23,7 @@ pub async fn change_if_unchanged(leader: Rc<Leader>, call: IfUnchanged) -> Outco
         (VolumeChange::Caps(call), _) => leader.decide(|state| state.cap_volume(call)),
         (VolumeChange::Reservation(call), _) => leader.decide(|state| state.reserve_space(call)),
         (VolumeChange::Compression(call), _) => leader.decide(|state| state.set_compression(call)),
+        (VolumeChange::Flash(call), _) => leader.decide(|state| state.set_flash_class(call)),
         (VolumeChange::Name(call), _) => {
             leader.decide(|state| state.check_stands_alone().and_then(|()| state.rename_volume(&call)))
         }

@@ -134,6 +134,7 @@ impl ControllerState {
                 reserved_bytes: volume.reserved_bytes(),
                 stored_bytes: volume.record.stored_bytes,
                 raw_bytes: volume.kept.raw_bytes,
+                flash_bytes: self.on_flash(id).cached_bytes,
                 snapshot_raw_bytes: self
                     .volumes
                     .snapshots_of(&info.name)
@@ -146,6 +147,7 @@ impl ControllerState {
                 sum.stored_bytes = sum.stored_bytes.saturating_add(used.stored_bytes);
                 sum.reserved_bytes += used.reserved_bytes;
                 sum.raw_bytes += used.raw_bytes;
+                sum.flash_bytes += used.flash_bytes;
                 sum.snapshot_raw_bytes += used.snapshot_raw_bytes;
             }
             report.volumes.push(VolumeUse { name: info.name.clone(), tenant: info.tenant.clone(), used });

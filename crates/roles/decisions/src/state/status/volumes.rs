@@ -56,6 +56,7 @@ impl ControllerState {
             info: volume.record.info.clone(),
             first_id: volume.record.first_id,
             closed_for: volume.record.closed.map(|it| it.purpose),
+            flash: Added::if_switched_on(self.cell.cluster_version(), self.on_flash(id)),
             owner: self
                 .volumes
                 .owner_of(&self.sessions, id)

@@ -333,6 +333,7 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
             policy: copies(count),
             shared: false,
             stays_uncompressed: Default::default(),
+            flash: Default::default(),
         })
     };
     assert_eq!(create(1, &["a", "b"], GIB, 2), Ok(()));

@@ -190,6 +190,7 @@ impl Rig {
             spindles: 1,
         };
         let beat = Heartbeat {
+            cached_pieces: Default::default(),
             profile,
             disk: DiskId(index << 32),
             incarnation: Incarnation(index << 32),

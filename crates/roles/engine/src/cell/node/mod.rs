@@ -284,6 +284,12 @@ impl Node {
         (self.is_ejected(), self.is_late_with_reads(), self.distance())
     }
 
+    /// The same, but all nodes are equally near unless the reader `prefers_nearest`. The first of several copies is then read.
+    pub fn rank_if(&self, prefers_nearest: bool) -> impl Ord + use<> {
+        let (is_ejected, is_late, distance) = self.rank();
+        (is_ejected, is_late, prefers_nearest.then_some(distance))
+    }
+
     pub fn call<C: Call>(&self, call: &C) -> Pending<C> {
         self.call_in(Lane::Urgent, call)
     }

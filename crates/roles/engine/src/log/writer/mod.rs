@@ -276,7 +276,12 @@ impl Writer {
             for Sent { entry, .. } in entries {
                 self.log.rate.borrow_mut().note(now, entry.count(), entry.need == Need::NewBlocks);
             }
-            self.answers.push_back(extent.send(&self.ownership.host, entries, flow));
+            self.answers.push_back(extent.send(
+                &self.ownership.host,
+                entries,
+                flow,
+                self.ownership.limits.prefers_nearest_copy(),
+            ));
         });
         self.answers.len() > before
     }

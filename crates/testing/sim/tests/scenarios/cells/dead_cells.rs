@@ -23,6 +23,7 @@ fn clients_of_a_dead_cell(volumes: usize, size_bytes: u64) -> (Cluster, Vec<Clie
             tenant: None,
             cell,
             stays_uncompressed: Default::default(),
+            flash: Default::default(),
         };
         cluster.ask_front(&creation).unwrap();
     }
@@ -65,6 +66,7 @@ fn requests_that_were_forwarded_for_one_cell_leave_room_for_those_of_another() {
             tenant: None,
             cell,
             stays_uncompressed: Default::default(),
+            flash: Default::default(),
         };
         cluster.ask_front(&creation).unwrap();
     }

@@ -43,6 +43,7 @@ fn creation(cluster: &Cluster, name: &str, cell: u16) -> CreateVolumes {
         tenant: Some("blue".into()),
         cell: Some(CellId(cell)),
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     }
 }
 

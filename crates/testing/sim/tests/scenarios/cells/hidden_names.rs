@@ -25,6 +25,7 @@ fn two_cells_with_a_volume_of(tenant: &str) -> Cluster {
         tenant: Some(tenant.into()),
         cell: Some(CellId(1)),
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     };
     cluster.ask_front(&creation).unwrap();
     cluster

@@ -95,6 +95,7 @@ fn an_order_from_before_the_last_volume_list_creates_nothing() {
         tenant: None,
         cell: None,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     };
     let late = ChangeVolumes { create: vec![create], ..ChangeVolumes::empty(volume_list().permit) };
     volume_list();
@@ -121,6 +122,7 @@ fn create(
         tenant: None,
         cell,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     };
     async move { directory.try_once(&call, 15 * SECOND).await.unwrap() }
 }
@@ -172,6 +174,7 @@ fn a_cell_is_waited_for_though_its_standbys_refuse_at_once() {
         tenant: None,
         cell,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     };
     let directory = Controllers::new(&host, &directories);
     assert_eq!(cluster.wait("the directory", directory.try_each(&call, 15 * SECOND)).unwrap(), Ok(()));

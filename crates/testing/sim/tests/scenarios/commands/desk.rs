@@ -71,6 +71,7 @@ pub fn creation(name: String, cell: Option<CellId>) -> Create {
         tenant: None,
         cell,
         compresses: true,
+        flash: Default::default(),
     }
 }
 

@@ -28,6 +28,7 @@ fn crowded() -> (Cluster, Client) {
         tenant: None,
         cell: None,
         compresses: true,
+        flash: Default::default(),
     };
     cluster.wait("the volumes", client.create_volumes(&client.new_request(), create)).unwrap();
     (cluster, client)

@@ -658,6 +658,7 @@ fn an_erased_store_takes_no_volume_and_has_no_disk_formatted_while_a_controller_
             tenant: None,
             cell: None,
             stays_uncompressed: Default::default(),
+            flash: Default::default(),
         };
         assert_ne!(cluster.try_ask(&create), Some(Ok(())));
         cluster.heal();

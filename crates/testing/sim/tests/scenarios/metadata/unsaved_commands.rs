@@ -39,6 +39,7 @@ fn creation(name: &str, request: u64) -> CreateVolumes {
         tenant: None,
         cell: None,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     }
 }
 

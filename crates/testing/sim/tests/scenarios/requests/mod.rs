@@ -2,6 +2,7 @@
 
 mod batches;
 pub mod cold_reads;
+mod flash_classes;
 mod large_requests;
 mod long_reads;
 mod long_requests;

@@ -19,3 +19,13 @@ fn forty_clones_booting_together_or_in_turn_cost_the_nodes_little_more_than_one(
         assert!(storm.promoted_to_flash < 1.5 * alone.promoted_to_flash, "{storm:?}, {alone:?}");
     }
 }
+
+#[test]
+fn a_hundred_clones_on_sixteen_gateways_read_their_template_about_once_even_if_it_is_in_copies() {
+    for policy in [Policy::with_usual_stripe(3).unwrap(), Policy::new(3, None).unwrap()] {
+        let started_within = Duration::ZERO;
+        let storm = BootTrial { policy, template_mib: 16, clones: 100, gateways: 16, started_within }.run(1);
+        // One clone alone reads and promotes up to 2.3 times what it needs, with what is prefetched and read ahead.
+        assert!(storm.read_from_spindles < 3.0 && storm.promoted_to_flash < 3.0, "{policy}: {storm:?}");
+    }
+}

@@ -30,6 +30,7 @@ fn create(cluster: &Cluster, request: u64, names: Vec<String>) -> Result<(), Adm
         tenant: None,
         cell: None,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     })
 }
 

@@ -177,6 +177,7 @@ fn guests_that_connect_together_share_their_commits() {
         tenant: None,
         cell: None,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     };
     cluster.ask(&creation).unwrap();
     let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());

@@ -36,6 +36,7 @@ fn create_in(cluster: &Cluster, name: &str, cell: usize) -> Result<(), ErrorCode
         tenant: None,
         cell,
         stays_uncompressed: Default::default(),
+        flash: Default::default(),
     };
     cluster.ask_front(&call).map_err(|why| why.code)
 }

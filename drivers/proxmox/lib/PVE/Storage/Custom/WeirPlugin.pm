@@ -58,11 +58,17 @@ sub properties(@) {
             maximum => 3,
             default => 3,
         },
+        'weir-flash' => {
+            description => "Whether all of each new disk is kept on flash, only what is read most, or nothing.",
+            type => 'string',
+            enum => [qw(always auto never)],
+            default => 'auto',
+        },
     };
 }
 
 sub options(@) {
-    my @optional = qw(weir-credentials weir-gateways weir-copies nodes disable content shared bwlimit);
+    my @optional = qw(weir-credentials weir-gateways weir-copies weir-flash nodes disable content shared bwlimit);
     return { 'weir-api' => {}, 'weir-tenant' => { fixed => 1 }, map { $_ => { optional => 1 } } @optional };
 }
 
@@ -165,12 +171,18 @@ sub volume_size_info($class, $scfg, $storeid, $volname, @) {
     return wantarray ? ($size, 'raw', $used, undef) : $size;
 }
 
+# An API server of 0.3 knows no classes, so the usual one is left out.
+sub flash_of($scfg) {
+    my $class = $scfg->{'weir-flash'} // 'auto';
+    return $class eq 'auto' ? () : (flash => $class);
+}
+
 sub alloc_image($class, $storeid, $scfg, $vmid, $format, $name, $size_kib, @) {
     die "Weir holds only raw disks, and not '$format'\n" if $format ne 'raw';
     die "the name '$name' must begin with 'vm-$vmid-'\n" if $name && $name !~ /^vm-$vmid-/;
     my $copies = 0 + ($scfg->{'weir-copies'} // 3);
     $name ||= $class->find_free_diskname($storeid, $scfg, $vmid, $format);
-    return create($scfg, $name, size_bytes => $size_kib * 1024, copies => $copies);
+    return create($scfg, $name, size_bytes => $size_kib * 1024, copies => $copies, flash_of($scfg));
 }
 
 # A clone does not depend on its source, so its name need not say what that was.

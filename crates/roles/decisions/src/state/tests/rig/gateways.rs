@@ -35,6 +35,7 @@ impl Rig {
         let cursor = self.gateways.get(&session).and_then(|gateway| gateway.0);
         let counters = Counters::default();
         Renew {
+            flash: Default::default(),
             session,
             seen: None,
             cursor,
@@ -85,6 +86,7 @@ impl Rig {
             tenant: None,
             cell: None,
             stays_uncompressed: Default::default(),
+            flash: Default::default(),
         })?;
         Ok(self.cell.lookup(&Lookup::of(name)).unwrap().info.id)
     }

@@ -1,0 +1,234 @@
+//! Classes of flash: which volumes may be always on it, and what each volume has of it.
+//!
+//! A volume's owner brings its blocks to flash or takes them off, so it is given one even if it has no client. Nothing here is
+//! stored but the class itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_commands::volumes::{OnFlash, SetFlashClass};
+use weir_core::compat::{Added, Gate};
+use weir_core::size::Size;
+use weir_core::slot::bytes_of;
+use weir_core::{FlashClass, NodeId, PieceId, SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::{CachedPieces, FlashProgress, Notification};
+use weir_wire::types::{NodeState, VolumeInfo};
+use weir_wire::{AdminError, refusal};
+
+use super::ControllerState;
+
+/// A node's journal leaves its cache at least this share of its flash.
+const CACHE_SHARE: f64 = 5.0 / 6.0;
+/// A volume takes this much flash for each of its bytes, with its map, its indexes and the outputs of its merges.
+const FLASH_PER_BYTE: f64 = 17.0 / 16.0;
+const PROGRESS_BELIEVED_FOR: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Each gateway in turn is asked to adopt a volume for this long.
+const TURN: Duration = Duration::from_secs(10);
+const MAX_ASKED_AT_ONCE: usize = 256;
+
+type ByVolume = BTreeMap<VolumeId, u64>;
+
+#[derive(Default)]
+pub(super) struct FlashUse {
+    by_node: BTreeMap<NodeId, Counts>,
+    /// The sums of the nodes' last whole rounds, by the version that keeps the extent.
+    cached_bytes: ByVolume,
+    progress: BTreeMap<VolumeId, (Instant, FlashProgress)>,
+    next_look: Instant,
+    /// The last volume for which an owner was asked, if others had to wait.
+    asked_until: Option<VolumeId>,
+}
+
+#[derive(Default)]
+struct Counts {
+    last_round: ByVolume,
+    /// The round that is under way, and where it goes on.
+    so_far: ByVolume,
+    next: PieceId,
+}
+
+impl FlashUse {
+    fn end_round(&mut self, node: NodeId, round: ByVolume) {
+        round.iter().for_each(|(&id, bytes)| *self.cached_bytes.entry(id).or_default() += bytes);
+        for (id, bytes) in std::mem::replace(&mut self.by_node.entry(node).or_default().last_round, round) {
+            self.cached_bytes.entry(id).and_modify(|sum| *sum -= bytes);
+            if self.cached_bytes.get(&id) == Some(&0) {
+                self.cached_bytes.remove(&id);
+            }
+        }
+    }
+}
+
+impl ControllerState {
+    pub fn set_flash_class(
+        &mut self,
+        SetFlashClass { gate, name, class }: SetFlashClass,
+    ) -> Result<(), AdminError> {
+        Gate::<11>::open(self.cell.cluster_version())?;
+        let id = self.volumes.find(&name)?;
+        let info = &self.volumes[id].record.info;
+        if class == FlashClass::Always && info.flash_class() != class {
+            self.check_flash_for(info.size_bytes).map_err(|why| why.volume(&name))?;
+        }
+        self.volumes.alter_volume(&mut self.cx, &self.cell, &mut self.sessions, &name, |info| {
+            info.flash = if class == FlashClass::Auto { Added::default() } else { Added::new(gate, class) };
+            Ok(())
+        })?;
+        let flash = self.volumes[id].record.info.flash_handed_down();
+        for id in Vec::from_iter(self.volumes.snapshots_of(&name)) {
+            if self.volumes[id].record.info.flash != flash {
+                self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.flash = flash);
+            }
+        }
+        self.flash.next_look = self.cx.now;
+        Ok(())
+    }
+
+    /// Refuses to give a volume that is always on flash a size for which the cell has too little.
+    pub(super) fn check_flash_to_resize(&self, info: &VolumeInfo, size_bytes: u64) -> Result<(), AdminError> {
+        match size_bytes.saturating_sub(info.size_bytes) {
+            more @ 1.. if info.flash_class() == FlashClass::Always => {
+                self.check_flash_for(more).map_err(|why| why.volume(&info.name))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that so many more bytes of volumes can be always on flash. A volume counts by its size, since it may be filled.
+    pub(super) fn check_flash_for(&self, more_bytes: u64) -> Result<(), AdminError> {
+        let infos = self.volumes.listed_heads().map(|volume| &volume.record.info);
+        let promised = infos.filter(|it| it.flash_class() == FlashClass::Always).map(|it| it.size_bytes);
+        let (promised_bytes, most_bytes) = (promised.fold(0, u64::saturating_add), self.most_always_bytes());
+        if promised_bytes.saturating_add(more_bytes) <= most_bytes {
+            return Ok(());
+        }
+        Err(refusal!(
+            NoFlash,
+            "the cell can keep {} more always on flash, and not {}: such volumes must fit after the loss of a node, and \
+             leave half of the flash to the others",
+            Size(most_bytes.saturating_sub(promised_bytes)),
+            Size(more_bytes)
+        ))
+    }
+
+    fn most_always_bytes(&self) -> u64 {
+        let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| !node.is_leaving());
+        let sizes =
+            nodes.map(|it| (it.record.profile.capacity_bytes as f64, it.record.profile.flash_bytes as f64));
+        let sizes = Vec::from_iter(sizes.filter(|&(capacity, _)| capacity > 0.0));
+        // Data is spread by capacity, so the node with the least flash for its size is the first to be full.
+        let least_ratio =
+            sizes.iter().map(|(capacity, flash)| flash / capacity).reduce(f64::min).unwrap_or(0.0);
+        let capacities = sizes.iter().map(|&(capacity, _)| capacity);
+        let after_a_loss = least_ratio * (capacities.clone().sum::<f64>() - capacities.fold(0.0, f64::max));
+        let half = sizes.iter().map(|&(_, flash)| flash).sum::<f64>() / 2.0;
+        (after_a_loss.min(half) * CACHE_SHARE / FLASH_PER_BYTE) as u64
+    }
+
+    /// A volume that has been undeleted loses its class if others have taken the flash. To refuse it would let its data expire.
+    pub(super) fn readmit_to_flash(&mut self, id: VolumeId) {
+        let info = &self.volumes[id].record.info;
+        if info.flash_class() == FlashClass::Always && self.check_flash_for(0).is_err() {
+            tracing::warn!(volume = %info.name, "undeleted as no longer always on flash, for lack of that");
+            self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.flash = Added::default());
+        }
+    }
+
+    pub(super) fn note_cached_pieces(
+        &mut self,
+        node: NodeId,
+        CachedPieces { from, until, slots }: &CachedPieces,
+    ) {
+        let counts = self.flash.by_node.entry(node).or_default();
+        if *from == PieceId(0) {
+            counts.so_far.clear();
+        } else if *from != counts.next {
+            return;
+        }
+        for &(piece, slots) in slots.iter().take(CachedPieces::MAX_PIECES) {
+            // A substitute has slots of other nodes' pieces.
+            let held = |holder| self.nodes[holder].pieces.get(&piece);
+            if let Some(&extent) = held(node).or_else(|| held(self.nodes.holder_of(piece)?))
+                && self.extents.contains_key(&extent)
+                && let Some(keeper) = self.versions.tree().keeper_of(self.extents.anchor_of(extent))
+            {
+                let sum = counts.so_far.entry(keeper).or_default();
+                *sum = (*sum + bytes_of(slots)).min(bytes_of(u32::MAX));
+            }
+        }
+        counts.next = until.unwrap_or_default();
+        if until.is_none() {
+            let round = std::mem::take(&mut counts.so_far);
+            self.flash.end_round(node, round);
+        }
+    }
+
+    pub(super) fn note_flash_progress(&mut self, session: SessionId, progress: FlashProgress) {
+        if self.volumes.owner_of(&self.sessions, progress.volume) == Some(session) {
+            self.flash.progress.insert(progress.volume, (self.cx.now, progress));
+        }
+    }
+
+    fn reported_left_bytes(&self, info: &VolumeInfo) -> Option<u64> {
+        let (at, progress) = self.flash.progress.get(&info.id)?;
+        (self.cx.now - *at < PROGRESS_BELIEVED_FOR && progress.revision == info.revision)
+            .then_some(progress.left_bytes)
+    }
+
+    pub(super) fn on_flash(&self, id: VolumeId) -> OnFlash {
+        let info = &self.volumes[id].record.info;
+        let versions = self.volumes.snapshots_of(&info.name).chain([id]);
+        let cached_bytes: u64 = versions.filter_map(|id| self.flash.cached_bytes.get(&id)).sum();
+        let left_bytes = match (info.flash_class(), self.reported_left_bytes(info)) {
+            (FlashClass::Auto, _) => 0,
+            (FlashClass::Always, reported) => reported.unwrap_or(info.size_bytes),
+            // The nodes' counts may be older than the latest reads.
+            (FlashClass::Never, Some(1..)) => cached_bytes.max(1),
+            (FlashClass::Never, None) => {
+                cached_bytes.max(self.volumes.owner_of(&self.sessions, id).is_some().into())
+            }
+            (FlashClass::Never, Some(0)) => 0,
+        };
+        OnFlash { cached_bytes, left_bytes }
+    }
+
+    /// Asks for an owner wherever a class has yet to be seen to. That also tells an owner which has missed the news of it.
+    pub(super) fn watch_flash_classes(&mut self) {
+        let now = self.cx.now;
+        if now < self.flash.next_look {
+            return;
+        }
+        self.flash.next_look = now + LOOK_EVERY;
+        self.flash.progress.retain(|_, (at, _)| now - *at < PROGRESS_BELIEVED_FOR);
+        let is_gone =
+            |id: &NodeId| !self.nodes.iter().any(|(it, node)| it == *id && node.state != NodeState::Lost);
+        for node in Vec::from_iter(self.flash.by_node.keys().copied().filter(is_gone)) {
+            self.flash.end_round(node, ByVolume::new());
+            self.flash.by_node.remove(&node);
+        }
+        let records = self
+            .volumes
+            .iter()
+            .filter(|&(id, _)| Some(id) > self.flash.asked_until)
+            .map(|(_, it)| &it.record);
+        let heads =
+            records.filter(|it| it.is_listed && !it.info.is_snapshot && it.info.flash.get().is_some());
+        let unseen = heads.map(|it| &it.info).filter(|it| self.reported_left_bytes(it).is_none());
+        let due = Vec::from_iter(
+            unseen.filter(|it| self.on_flash(it.id).left_bytes > 0).take(MAX_ASKED_AT_ONCE).cloned(),
+        );
+        self.flash.asked_until = due.get(MAX_ASKED_AT_ONCE - 1).map(|info| info.id);
+        for info in due {
+            let (id, turn) = (info.id, now.0 / TURN.as_nanos() as u64);
+            self.volumes.tell_owner_or_adopter(
+                &mut self.cx,
+                &mut self.sessions,
+                id,
+                turn,
+                Notification::Adopt(info),
+            );
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Volumes that are always on flash, or never.
+
+use std::rc::Rc;
+
+use weir_admin::volumes::{Create, NewStorage};
+use weir_admin::{Client, Named};
+use weir_core::size::MIB;
+use weir_core::{FlashClass, Policy};
+use weir_sim::{Cluster, Machine, Shape, Volume};
+use weir_wire::{AdminError, ErrorCode};
+
+use crate::SECOND;
+
+const NODES: usize = 7;
+const BLOCKS: u32 = 1024;
+/// This is nearly twice what all nodes can cache.
+const NEIGHBOURS_BLOCKS: u32 = 10_240;
+
+struct Rig {
+    cluster: Cluster,
+    client: Client,
+    volume: Rc<Volume>,
+    neighbour: Rc<Volume>,
+}
+
+fn striped() -> Policy {
+    Policy::with_usual_stripe(3).unwrap()
+}
+
+impl Rig {
+    /// Both volumes have been written and left, and the neighbour has taken the flash.
+    fn new(seed: u64, policy: Policy) -> Self {
+        // A controller would choose extents of this length.
+        let shape = Shape { encode_after: SECOND, max_extent_slots: 96, ..Shape::of_mebibytes(&[48; NODES]) };
+        let cluster = Cluster::new(seed, shape);
+        let volume = cluster.create_volume("disk", BLOCKS, policy, false);
+        let neighbour = cluster.create_volume("neighbour", NEIGHBOURS_BLOCKS, striped(), false);
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        cluster.attach(&neighbour, 1).write(0..NEIGHBOURS_BLOCKS);
+        cluster.world.run_for(10 * SECOND);
+        let client = Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
+        let rig = Self { cluster, client, volume, neighbour };
+        rig.crowd();
+        rig
+    }
+
+    /// The neighbour reads all that it has, in an order that no read-ahead follows.
+    fn crowd(&self) {
+        let (guest, granules) = (self.cluster.attach(&self.neighbour, 1), NEIGHBOURS_BLOCKS / 32);
+        for first in (0..granules).map(|nth| nth * 77 % granules * 32) {
+            (0..6).for_each(|_| guest.verify(first..first + 32));
+        }
+    }
+
+    fn try_class(&self, name: &str, class: FlashClass) -> Result<(), AdminError> {
+        let (named, new) = (Named::from(name), NewStorage { flash: Some(class), ..NewStorage::default() });
+        self.cluster.wait("a class", self.client.change_storage(&named, new, Some(&|_| ()))).map(drop)
+    }
+
+    fn give(&self, class: FlashClass) {
+        self.try_class("disk", class).unwrap();
+    }
+
+    /// Reads all of the volume, and returns how many reads have needed a spindle and how much they have promoted.
+    fn read_all(&self) -> (u64, u64) {
+        let guest = self.cluster.attach(&self.volume, 0);
+        guest.verify(0..1);
+        let counters = || {
+            self.cluster.world.run_for(SECOND);
+            self.cluster.status().counters
+        };
+        let before = counters();
+        (0..BLOCKS / 8)
+            .map(|nth| nth * 37 % (BLOCKS / 8) * 8)
+            .for_each(|first| guest.verify(first..first + 8));
+        let counted = counters().since(before);
+        (counted.flash_misses + counted.decoded_reads, counted.promoted_bytes)
+    }
+
+    fn misses(&self) -> u64 {
+        self.read_all().0
+    }
+
+    fn shown(&self, name: &str) -> weir_admin::volumes::Volume {
+        self.cluster.world.run_for(2 * SECOND);
+        self.cluster.wait("a report", self.client.volume(&name.into())).unwrap()
+    }
+
+    fn create(&self, name: &str, size_bytes: u64, flash: FlashClass) -> Result<(), AdminError> {
+        let (names, policy) = (vec![name.into()], striped());
+        let create = Create {
+            names,
+            size_bytes,
+            policy,
+            compresses: true,
+            flash,
+            shared: false,
+            tenant: None,
+            cell: None,
+        };
+        self.cluster
+            .wait("a volume", self.client.create_volumes(&self.client.new_request(), create))
+            .map(drop)
+    }
+}
+
+fn each_policy() -> impl Iterator<Item = (u64, Policy)> {
+    [(1, striped()), (2, striped()), (3, Policy::new(3, None).unwrap())].into_iter()
+}
+
+#[test]
+fn a_volume_that_is_always_on_flash_stays_there_while_it_rests_and_is_rewritten_and_merged() {
+    for (seed, policy) in each_policy() {
+        let rig = Rig::new(seed, policy);
+        rig.give(FlashClass::Always);
+        rig.crowd();
+        assert_eq!(rig.misses(), 0, "seed {seed}");
+        assert!((4 * MIB..5 * MIB).contains(&rig.shown("disk").flash_bytes), "{:?}", rig.shown("disk"));
+
+        let guest = rig.cluster.attach(&rig.volume, 0);
+        for round in 0..12 {
+            (0..64)
+                .map(|nth| (nth * 16 + round * 5) % (BLOCKS - 4))
+                .for_each(|first| guest.write(first..first + 4));
+            rig.cluster.world.run_for(2 * SECOND);
+        }
+        drop(guest);
+        assert_ne!(rig.cluster.status().counters.cleaned_bytes, 0);
+        rig.crowd();
+        assert_eq!(rig.misses(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn it_is_back_on_flash_without_a_reader_after_the_loss_of_any_node_and_after_its_repair() {
+    for (seed, policy) in each_policy() {
+        for node in (seed as usize % 2..NODES).step_by(2) {
+            let rig = Rig::new(seed, policy);
+            rig.give(FlashClass::Always);
+            rig.cluster.process(Machine::Node(node)).crash();
+            rig.cluster.world.run_for(2 * SECOND);
+            assert_eq!(rig.misses(), 0, "seed {seed}, without node {node}");
+            rig.cluster.wait_until("the repair", || rig.cluster.status().degraded_bytes == 0);
+            // A node that takes over as a recorder gives up a part of so small a cache, which its owner has to notice.
+            rig.cluster.world.run_for(20 * SECOND);
+            rig.crowd();
+            assert_eq!(rig.misses(), 0, "seed {seed}, after the repair of node {node}");
+        }
+    }
+}
+
+#[test]
+fn it_stays_on_flash_when_every_process_restarts_and_gets_an_owner_without_a_client() {
+    let rig = Rig::new(1, striped());
+    rig.give(FlashClass::Always);
+    rig.cluster.world.run_for(5 * SECOND);
+    let machines = (0..NODES).map(Machine::Node).chain([0, 1].map(Machine::Gateway));
+    machines.chain([Machine::Controller(0)]).for_each(|machine| rig.cluster.restart(machine));
+    rig.cluster.settle();
+    rig.crowd();
+    let shown = rig.shown("disk");
+    assert_eq!((shown.owner.is_some(), shown.flash_left_bytes), (true, 0));
+    assert_eq!(rig.misses(), 0);
+}
+
+#[test]
+fn a_volume_that_is_no_longer_always_on_flash_gives_way_to_those_that_are_read() {
+    let rig = Rig::new(1, striped());
+    rig.give(FlashClass::Always);
+    rig.give(FlashClass::Auto);
+    rig.cluster.world.run_for(SECOND);
+    rig.crowd();
+    assert!(rig.shown("disk").flash_bytes < MIB, "{:?}", rig.shown("disk"));
+}
+
+#[test]
+fn a_volume_that_is_never_on_flash_leaves_it_and_nothing_brings_it_back() {
+    for (seed, policy) in each_policy() {
+        let rig = Rig::new(seed, policy);
+        rig.cluster.delete_volume(&rig.neighbour);
+        rig.cluster.world.run_for(5 * SECOND);
+        rig.read_all();
+        assert!(rig.shown("disk").flash_bytes >= 4 * MIB);
+        rig.give(FlashClass::Never);
+        assert_eq!(rig.shown("disk").flash_bytes, 0);
+
+        rig.cluster.attach(&rig.volume, 0).write(0..BLOCKS / 2);
+        rig.cluster.world.run_for(20 * SECOND);
+        rig.read_all();
+        rig.cluster.process(Machine::Node(rig.cluster.first_extent_nodes()[0])).crash();
+        let (misses, promoted_bytes) = rig.read_all();
+        assert!(misses >= u64::from(BLOCKS / 8), "seed {seed}: {misses} misses");
+        rig.cluster.wait_until("the repair", || rig.cluster.status().degraded_bytes == 0);
+        assert_eq!((promoted_bytes, rig.shown("disk").flash_bytes), (0, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn flash_is_promised_only_while_half_of_it_is_left_to_the_others() {
+    let rig = Rig::new(1, striped());
+    let is_refused =
+        |outcome: Result<(), AdminError>| outcome.is_err_and(|why| why.code == ErrorCode::NoFlash);
+    let grow = |size_bytes| {
+        rig.cluster.wait("growth", rig.client.grow_volume(&"first".into(), size_bytes)).map(drop)
+    };
+    assert!(is_refused(rig.try_class("neighbour", FlashClass::Always)));
+    assert!(is_refused(rig.create("first", 14 * MIB, FlashClass::Always)));
+    rig.create("first", 8 * MIB, FlashClass::Always).unwrap();
+    assert!(is_refused(rig.try_class("disk", FlashClass::Always)) && is_refused(grow(14 * MIB)));
+    assert_eq!((rig.shown("disk").flash, rig.shown("first").size_bytes), (FlashClass::Auto, 8 * MIB));
+    grow(9 * MIB).unwrap();
+    rig.try_class("first", FlashClass::Never).unwrap();
+    rig.give(FlashClass::Always);
+}
+
+#[test]
+fn flash_is_promised_only_as_far_as_it_outlasts_the_loss_of_the_largest_node() {
+    let shape = Shape {
+        flash_bytes: 40 * MIB,
+        has_proportional_disks: true,
+        ..Shape::of_mebibytes(&[320, 32, 32, 32])
+    };
+    let cluster = Cluster::new(1, shape);
+    let client = Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
+    let outcomes = [("large", 12), ("small", 8)].map(|(name, mebibytes)| {
+        cluster.create_volume(name, mebibytes << 8, Policy::new(2, None).unwrap(), false);
+        cluster
+            .wait("a class", client.set_flash_class(&name.into(), FlashClass::Always))
+            .map(drop)
+            .map_err(|why| why.code)
+    });
+    assert_eq!(outcomes, [Err(ErrorCode::NoFlash), Ok(())]);
+}

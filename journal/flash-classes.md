@@ -1,0 +1,29 @@
+# Volumes that are always on flash, or never
+<!-- Nodes: who keeps a volume on flash, why its marks lapse, and what is promised -->
+
+A database that rested for 200 s fell from 100% to 18% of flash hits, because an archive had taken its place. A volume now has a class. `never` only withholds the hints. The question was who sees to `always`.
+
+| Option | Verdict |
+|---|---|
+| The controller has nodes pin whole pieces, parity too. A loss is then decoded from flash | No owner is needed. But garbage, the log's three copies and all that snapshots keep would be pinned, and no size bounds those |
+| Heat alone: reads, writes and merges say that a block is to be kept | Nothing would notice a cache that has been lost, and a lost message would pin a dead slot for good |
+| **That, and the owner goes round its map and renews the marks of what is live** | Chosen. One mechanism loads a volume, refills it after any loss, and lets leaks lapse |
+| The same with a [second copy](second-flash-copy.md) | It would spare the moment after a loss, and halve what can be promised. Not built |
+
+A mark takes the fourth value of a run's origin, and its priority holds the period of its last renewal. So it costs no memory, and is saved with the index.
+
+**After a node's loss its part of the volume is not on flash until it has been decoded.** That is a fraction of a second for a small volume. By calculation it is over a minute for the 3% of a terabyte.
+
+A volume counts by its size, and not by what it stores, so that filling it cannot break the promise. The promise assumes that pieces are spread by capacity, and are small beside a node's flash.
+If a node has no room all the same, `volume show` says how much is missing.
+
+Nodes count their cached slots by the piece, and send 256 pieces with each heartbeat. Asking owners would have left out the volumes that have none.
+
+## What the simulator found
+
+| Fault | Now |
+|---|---|
+| A volume in copies was read from the copy nearest its gateway, so one node got three times its share, and could not hold it | Such a volume uses first copies, which are spread by flash |
+| Nodes that had stood in for a dead one kept their marks for an hour | The owner remembers whom it has asked, and releases them |
+| A conversion to copies carried the mark to all three | Only the first gets it |
+| A cache that was replaced read its saved index, and so brought back a `never` volume | The index is saved after slots are forgotten too |
