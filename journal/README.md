@@ -75,11 +75,13 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [event-loop](event-loop.md): a loop of our own, epoll against io_uring, and 40,000 op/s on one gateway
 - [fast-path](fast-path.md): batches, groups of writes and hot blocks in the gateway, and what each gave
 - [flash-admission](flash-admission.md): the first policy, by frequency alone, which real traces overturned
+- [flash-classes](flash-classes.md): who keeps a volume on flash, why its marks lapse, and what is promised
 - [flash-granules](flash-granules.md): granules that stay together, groups of granules, and what short runs cost at true size
 - [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule
 - [flash-layout](flash-layout.md): packed slots on aligned devices, and an index that survives a crash
 - [flash-policy](flash-policy.md): what goes to flash, in what size, and who keeps the heat, tried on real traces
 - [flash-wear](flash-wear.md): gathering, unread writes in the cache, and destaging in place of compaction
+- [misses-at-peak](misses-at-peak.md): every miss of `real-peak` by its cause, the floor, and what brought the misses nearer to it
 - [node-batches](node-batches.md): one path for all reads of flash, logs that stay in the journal, threads that follow the load, and why a node costs no less
 - [node-disk-layout](node-disk-layout.md): the store before that, with its table on flash
 - [node-fast-path](node-fast-path.md): reads without tasks, and lending connections to other threads
