@@ -35,7 +35,7 @@ A quarter of the cell ran at 5,500 op/s on eight cores of a busy machine, once f
 So the work has moved, and has not shrunk by more than the noise. Hand-offs cost about what the cheaper decoding saves.
 
 **Decoding.** A job verified each slot as it arrived, again to compare the spare piece, and again to rebuild, and then copied the result. One pass now does all of that a slot at a time, for any number of wanted pieces.
-Without the first of those checks removed, checksums fell from 7.4% to 5.0% of the nodes' time in a repair. A repair still reads five pieces for one, since it [believes no single node](security.md).
+Checksums fell from 7.4% to 5.0% of the nodes' time in a repair, while the check on arrival was still made. Its removal was not measured. A repair still reads five pieces for one, since it [believes no single node](security.md).
 
 **Memory.** A busy process returned its free memory every ten seconds, and faulted it in again at once. It now does so once a minute. The nodes had 2.2 faults for an operation, and have 0.5 between two such returns.
 
@@ -62,6 +62,7 @@ With three copies, flash is spared 1 to 1.4 bytes for each that a guest writes.
 Compaction counts as costly when the emptiest segments are over a tenth live. So a journal whose logs die in time, and which only moves a few stragglers, stays as full as before. So does one with hundreds of short pieces, where each destage is all seek.
 
 A heavy flow could also take the last free segment in one commit, on the strength of what compaction would free. Light flows then waited 25 to 45 ms in a small journal. It now leaves that segment.
+The scenario of a guest beside a backup had failed 15 of 48 shifts of its seed. It now passes 24 of 24, though other changes came in between.
 
 ## One node on eight cores
 
@@ -91,4 +92,4 @@ At 0.4 of the rate, nodes took 341 µs for an operation before the loss, and 538
 | Heaps on huge pages | [Tried before](turns.md), for no gain |
 | A source does not check what a job reads | It would save about a twelfth of a repair, and the source would no longer learn of its own damage |
 | A job's put to its own node skips the socket | About a twelfth too, for a second path past the check of who is meant |
-| Commits of up to 1 MiB without a sync | It changed what a long durable write promises about a device that fails meanwhile, for three commits a second |
+| Commits of up to 1 MiB without a sync | Tried and taken back. Only three commits a second are long enough to gain |
