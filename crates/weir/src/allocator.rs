@@ -1,7 +1,7 @@
 //! Where memory comes from, and when it goes back.
 //!
 //! Memory that is returned must be faulted in again, which on a VM costs several microseconds a page. So a process
-//! keeps its free memory for a minute while it is working, and returns it all as soon as it falls idle.
+//! keeps its free memory for some minutes while it is working, and returns it all as soon as it falls idle.
 //! That can take tens of milliseconds, so a thread of its own does it. `journal/neighbours.md` has the figures.
 //!
 //! The same thread maps a busy process's code with huge pages.
@@ -18,7 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_BELOW: Duration = Duration::from_millis(40);
 /// It is worth huge pages if it has used more than this.
 const BUSY_ABOVE: Duration = Duration::from_millis(100);
-const KEPT_WHILE_BUSY_FOR_POLLS: u32 = 30;
+/// Faulting it all in again slows a busy process for a second. Each waits up to twice this long, so that they take turns.
+const KEPT_WHILE_BUSY_FOR_POLLS: u32 = 150;
 /// After this long, the allocator would have whichever thread comes by return the memory, which is mostly an event loop.
 const LEFT_TO_THE_PURGER_FOR: Duration = Duration::from_secs(3600);
 /// This is `mi_option_purge_delay`, in milliseconds, which the bindings do not name.
@@ -47,7 +48,7 @@ pub fn keep_returning_free_memory() {
     unsafe { mi_option_set(PURGE_DELAY, LEFT_TO_THE_PURGER_FOR.as_millis() as _) };
     let mut has_huge_pages = false;
     let purge = move || loop {
-        for _ in 0..KEPT_WHILE_BUSY_FOR_POLLS {
+        for _ in 0..KEPT_WHILE_BUSY_FOR_POLLS + std::process::id() % KEPT_WHILE_BUSY_FOR_POLLS {
             let before = processor_time();
             std::thread::sleep(POLL_INTERVAL);
             let used = processor_time() - before;

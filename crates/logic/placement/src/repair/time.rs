@@ -196,8 +196,17 @@ impl Rebuild {
     /// node is left to do the work.
     pub fn promise(&self) -> Duration {
         let spindles = self.spindle_seconds(|time| time.at_share) / PROMISED_PART_OF_SHARE;
-        let last_job = (1.0 + JOBS_BESIDE_THE_LAST) * self.longest_write.at_share;
-        duration(spindles.max(self.network_seconds()) + last_job)
+        duration(spindles.max(self.network_seconds())).saturating_add(self.last_job())
+    }
+
+    /// Returns the part of the promise that is for the last job.
+    pub fn last_job(&self) -> Duration {
+        duration((1.0 + JOBS_BESIDE_THE_LAST) * self.longest_write.at_share)
+    }
+
+    /// Returns how long it takes to start all the jobs at [`Urgency::floor`].
+    pub fn time_at_floor(&self) -> Duration {
+        duration(self.total.at_share * Urgency::Normal.share() / Urgency::Normal.floor() / self.spindles())
     }
 
     /// Returns the time that the rebuild will probably take, if repair goes on using this part of all

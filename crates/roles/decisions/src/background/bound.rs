@@ -10,6 +10,7 @@ use weir_wire::types::{Extent, NodeState};
 
 use super::obstacle::{Deadline, obstacle_after_losses};
 use super::refits::Fragile;
+use super::schedule::{Schedule, Work};
 use super::{Repairs, Resources};
 use crate::context::{Context, LONGEST_LEASE};
 use crate::extents::{Extents, is_open, piece_bytes, slots};
@@ -28,6 +29,9 @@ const MAX_SAMPLED_EXTENTS: usize = 8192;
 /// Anybody may ask for status at any rate, and a leader that is busy with it is replaced. So while pending repairs do not
 /// tell the whole story, a cell with more extents than this has even its degraded bytes worked out from a sample.
 const MAX_SCANNED_EXTENTS: usize = 16_384;
+/// The schedule is reviewed this often, and less often by as much for each so many extents that a review looks at.
+const BETWEEN_REVIEWS: Duration = Duration::from_millis(500);
+const SAMPLED_EXTENTS_PER_PAUSE: usize = 2048;
 const SAMPLED_PIECES: usize = 512;
 
 pub struct Forecast {
@@ -56,16 +60,12 @@ impl Repairs {
             self.deadline = Deadline::NoneStated;
             return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO), estimate: Some(Duration::ZERO) };
         }
-        let (wait, mut rebuild) = (
-            self.wait_before_repair(env.cx, env.nodes),
-            self.rebuild_of(env.cx, env.nodes, env.space, &suspects),
-        );
+        let (wait, (rebuild, time)) =
+            (self.wait_before_repair(env.cx, env.nodes), self.plan_time(env, &suspects));
         let silent = env.nodes.silent(env.cx.now);
         let will_narrow = (silent.is_empty() && env.space.keeps_room_to_narrow())
             || env.space.could_narrow_without(env.volumes, env.extents, &silent);
-        add_narrowings(&mut rebuild, env, &silent);
-        let sealing = if suspects.has_open { SEALING } else { Duration::ZERO };
-        let bound = wait.max(sealing).saturating_add(rebuild.promise()).saturating_add(SLACK);
+        let bound = time.saturating_add(SLACK);
         let bound = bound.saturating_add(fragile.bound.clone().unwrap_or_default());
         let pace = self.progress.part_of_spindles(self.pace.has_clients(env.cx.now));
         let estimate = wait.saturating_add(rebuild.estimate(pace)).min(bound);
@@ -84,6 +84,35 @@ impl Repairs {
             Err("repair has fallen behind its guaranteed pace: a disk, the network or the metadata store is slow".into())
         };
         Forecast { degraded_bytes, estimate: bound.is_ok().then_some(estimate), bound }
+    }
+
+    /// Works out now and then how slowly repair may go, while it has clients to spare.
+    pub(super) fn review_schedule(&mut self, env: &Resources) {
+        if self.degraded_bytes + self.wide.degraded_bytes(env.space) == 0 {
+            (self.schedule, self.pace.least_speed) = (None, 1.0);
+        } else if env.cx.now >= self.next_schedule_review && self.pace.has_clients(env.cx.now) {
+            let suspects = self.suspects(env.nodes, env.extents);
+            let pause = BETWEEN_REVIEWS * (1 + suspects.sample.len() / SAMPLED_EXTENTS_PER_PAUSE) as u32;
+            self.next_schedule_review = env.cx.now + pause;
+            self.plan_time(env, &suspects);
+        }
+    }
+
+    /// Returns the work that is left, and the time within which it ends. The pace is set to keep that.
+    fn plan_time(&mut self, env: &Resources, suspects: &SuspectExtents) -> (Rebuild, Duration) {
+        let (now, mut rebuild) = (env.cx.now, self.rebuild_of(env.cx, env.nodes, env.space, suspects));
+        add_narrowings(&mut rebuild, env, &env.nodes.silent(now));
+        let sealing = if suspects.has_open { SEALING } else { Duration::ZERO };
+        let (wait, promise) = (self.wait_before_repair(env.cx, env.nodes).max(sealing), rebuild.promise());
+        if wait.saturating_add(promise) > LONGEST_BOUND {
+            self.pace.least_speed = 1.0;
+            return (rebuild, Duration::MAX);
+        }
+        let work = Work { wait, promise, last_job: rebuild.last_job(), at_floor: rebuild.time_at_floor() };
+        let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, work));
+        let time = schedule.time_for(now, work);
+        self.pace.least_speed = schedule.least_speed(now, work);
+        (rebuild, time)
     }
 
     fn suspects<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {

@@ -31,6 +31,7 @@ mod rereading;
 mod rescue;
 mod rewrites;
 mod salvage;
+mod schedule;
 mod scrub;
 mod squeezing;
 mod surveys;

@@ -2,8 +2,8 @@
 //!
 //! A node's scheduler puts clients first at a spindle, but a rebuild at full speed also fills the networks and the
 //! processors. Whichever of them is short, clients feel it as latency, and gateways report that. So while there are
-//! clients, repair starts at a floor, speeds up slowly for as long as they feel nothing, and falls back when they do.
-//! It never goes below the floor, from which the bound is stated. With no clients it is not paced at all.
+//! clients, repair starts slowly, speeds up for as long as they feel nothing, and falls back when they do. It goes below
+//! its floor only as far as the [bound](super::schedule) allows, and never if it is urgent. With no clients it is not paced at all.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +22,10 @@ const CLIENTS_LINGER: Duration = Duration::from_secs(2);
 /// old, so this is small enough for them to arrive before a shortage has become a queue.
 const STEP_UP: f64 = 0.1;
 const STEP_DOWN: f64 = 0.5;
+/// No job puts the next off by this many seconds more than it would at the floor, since that cannot be taken back.
+const MOST_EXTRA_SECONDS: f64 = 0.5;
+/// Each try of a higher pace costs clients a bad second, so none follows this soon on a window in which they were affected.
+const CALM_BEFORE_STEP_UP: Duration = Duration::from_secs(5);
 /// Starts that were due while the controller was busy or asleep are made up for, this far back.
 const CATCH_UP: Duration = TICK.saturating_mul(3);
 
@@ -87,8 +91,10 @@ impl Usual {
 }
 
 pub struct Pace {
-    /// The pace as a multiple of the floor. It is never less than one.
+    /// The pace that clients have borne, and the one that the bound needs, as multiples of the floor. The higher counts.
     speed: f64,
+    pub least_speed: f64,
+    affected_until: Instant,
     next_start: Instant,
     /// Whether a job is waiting for `next_start`, and whether one has in this window.
     is_holding_back: bool,
@@ -104,7 +110,9 @@ pub struct Pace {
 impl Default for Pace {
     fn default() -> Self {
         Self {
-            speed: 1.0,
+            speed: 0.0,
+            least_speed: 1.0,
+            affected_until: Instant::default(),
             next_start: Instant::default(),
             is_holding_back: false,
             has_held_back: false,
@@ -131,11 +139,11 @@ impl Pace {
         let has_held_back = std::mem::take(&mut self.has_held_back);
         if !is_degraded {
             self.usual.iter_mut().zip(recent).for_each(|(usual, recent)| usual.remember(recent));
-            (self.speed, self.is_holding_back, self.next_start) = (1.0, false, now);
+            (self.speed, self.is_holding_back, self.next_start) = (0.0, false, now);
         } else if recent.iter().zip(&self.usual).any(|(recent, usual)| recent.are_worse_than(usual)) {
-            self.speed = (self.speed * STEP_DOWN).max(1.0);
-        } else if has_held_back {
-            self.speed += STEP_UP;
+            (self.speed, self.affected_until) = (self.speed * STEP_DOWN, now + CALM_BEFORE_STEP_UP);
+        } else if has_held_back && now >= self.affected_until {
+            self.speed = self.speed.max(self.least_speed) + STEP_UP;
         }
     }
 
@@ -171,7 +179,10 @@ impl Pace {
         if !self.has_clients(now) {
             return Duration::ZERO;
         }
-        let gap = Duration::from_secs_f64(cell_seconds / (urgency.floor() * self.speed));
+        let least = if urgency == Urgency::Urgent { 1.0 } else { self.least_speed };
+        let at_floor = cell_seconds / urgency.floor();
+        let gap =
+            Duration::from_secs_f64((at_floor / self.speed.max(least)).min(at_floor + MOST_EXTRA_SECONDS));
         let behind =
             if self.is_holding_back { (now - self.next_start).min(CATCH_UP) } else { Duration::ZERO };
         self.next_start = earlier_by(now, behind) + gap;
@@ -235,6 +246,16 @@ mod tests {
         for urgency in [Urgency::Normal, Urgency::Urgent] {
             let part = Bench::default().run(10, Some(urgency), |_, _| 50_000);
             assert!((part - urgency.floor()).abs() < 0.002, "{part}");
+        }
+    }
+
+    #[test]
+    fn repair_goes_below_its_floor_where_the_bound_allows_unless_it_is_urgent() {
+        for (urgency, speed) in [(Urgency::Normal, 0.6), (Urgency::Urgent, 1.0)] {
+            let mut bench = Bench::default();
+            bench.pace.least_speed = 0.6;
+            let part = bench.run(10, Some(urgency), |_, _| 50_000);
+            assert!((part - speed * urgency.floor()).abs() < 0.002, "{part}");
         }
     }
 

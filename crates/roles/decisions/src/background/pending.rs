@@ -22,6 +22,7 @@ use super::planning::Unplanned;
 use super::progress::Progress;
 use super::rechecks::Rechecks;
 use super::rescue::Rescues;
+use super::schedule::Schedule;
 use super::{Job, Resources};
 use crate::context::Context;
 use crate::extents::{is_open, is_output, slots};
@@ -137,6 +138,8 @@ pub struct Repairs {
     pub(super) next_review: Instant,
     pub(super) next_reminder: Instant,
     pub(super) pace: Pace,
+    pub(super) schedule: Option<Schedule>,
+    pub(super) next_schedule_review: Instant,
     pub(super) progress: Progress,
     pub(super) next_plan: Instant,
     /// The sound extents of which a piece is being moved to make way for a repair.

@@ -85,6 +85,7 @@ impl Repairs {
     pub fn watch_repairs(&mut self, env: &mut Resources) {
         self.detect_mass_failure(env.cx, env.nodes);
         self.forget_old_heat(env.cx);
+        self.review_schedule(env);
         while let Some(&(_, id)) = self.backing_off.first().filter(|(at, _)| *at <= env.cx.now) {
             self.backing_off.pop_first();
             self.queue_repair(id);
@@ -233,6 +234,7 @@ impl Repairs {
     ) -> Charge {
         let spindles: usize = nodes.survivors(now).map(|(_, node)| node.spindles()).sum();
         let cell_seconds = seconds / spindles.max(1) as f64;
+        self.schedule.iter_mut().for_each(|schedule| schedule.note_start(now));
         Charge { urgency, cell_seconds, gap: self.pace.charge(now, cell_seconds, urgency) }
     }
 
