@@ -97,6 +97,11 @@ pub trait Platform: net::Network {
         false
     }
 
+    /// How far background work should slow down, from 0 to 1, so that the machine keeps cores free for threads that wake up.
+    fn core_pressure(&self) -> f32 {
+        0.0
+    }
+
     /// Says that no client waits for this thread. It keeps its share of the processors, but makes way for others that wake up.
     fn work_in_background(&self) {}
 

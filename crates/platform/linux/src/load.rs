@@ -24,6 +24,9 @@ const CROWDED_FROM: f32 = 0.6;
 /// wholly idle.
 const SHORT_FROM: f32 = 0.65;
 const FULL_FROM: f32 = 0.8;
+/// From the second of these on, Linux no longer looks for an idle core for a thread that wakes up, and loops queue behind each other.
+const PRESSED_FROM: f32 = 0.72;
+const JAMMED_FROM: f32 = 0.85;
 
 static LOAD: AtomicU32 = AtomicU32::new(Load::UNKNOWN.0.to_bits());
 static NEXT_READING: AtomicU64 = AtomicU64::new(0);
@@ -55,6 +58,11 @@ impl Load {
 
     pub fn leaves_no_room_for_threads(self) -> bool {
         self.0 >= CROWDED_FROM
+    }
+
+    /// Returns how far background work should slow down, from 0 to 1.
+    pub fn pressure(self) -> f32 {
+        ((self.0 - PRESSED_FROM) / (JAMMED_FROM - PRESSED_FROM)).clamp(0.0, 1.0)
     }
 
     /// Returns how short cores are, from 0 to 1.

@@ -114,6 +114,10 @@ impl Platform for Secured {
         self.plain.note_streams(streams);
     }
 
+    fn core_pressure(&self) -> f32 {
+        self.plain.core_pressure()
+    }
+
     fn run_behind(&self) {
         self.plain.run_behind();
     }

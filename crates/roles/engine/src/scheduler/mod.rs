@@ -4,6 +4,7 @@
 //! Priority is inherited in both directions. Work that clients are waiting for is not paced, and clients are slowed
 //! for a class that [outranks](Scheduler::outranks_clients) them.
 
+mod backing_off;
 mod classes;
 mod pacer;
 
@@ -12,6 +13,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use backing_off::BackingOff;
 pub use classes::Class;
 use pacer::Pacer;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -20,7 +22,7 @@ use weir_host::{Host, Instant, Signal};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
     CanWait,
-    /// The work is not paced, but can still be put off for a moment.
+    /// The work is slowed only for want of cores, and can be put off for a moment.
     IsBehind,
     ClientsAreWaiting,
 }
@@ -31,6 +33,7 @@ pub struct Scheduler {
     /// Each cell has its own, since work that waits for a cell that is down keeps its capacity.
     capacities: [Semaphore; Class::ALL.len()],
     is_thread_busy: Rc<Cell<bool>>,
+    backing_off: Rc<RefCell<BackingOff>>,
     /// This is raised when clients that are held back may be able to go on.
     pub eased: Rc<Signal>,
 }
@@ -89,6 +92,7 @@ impl Scheduler {
             queues: Rc::new(Class::ALL.map(queue)),
             capacities: full_capacities(),
             is_thread_busy: Rc::default(),
+            backing_off: Rc::default(),
             eased: Rc::default(),
         }
     }
@@ -100,6 +104,7 @@ impl Scheduler {
             queues: self.queues.clone(),
             capacities: full_capacities(),
             is_thread_busy: self.is_thread_busy.clone(),
+            backing_off: self.backing_off.clone(),
             eased: self.eased.clone(),
         }
     }
@@ -107,6 +112,16 @@ impl Scheduler {
     /// Says whether clients are keeping this thread so busy that work which can wait should be paced.
     pub fn set_thread_busy(&self, is_busy: bool) {
         self.is_thread_busy.set(is_busy);
+    }
+
+    pub fn note_written(&self, slots: u32) {
+        self.backing_off.borrow_mut().note_written(slots);
+    }
+
+    /// Adapts flushes and merges to the machine's load. They give way only on a thread that `has_clients`.
+    pub fn review_cores(&self, elapsed: Duration, has_clients: bool) {
+        let pressure = if has_clients { self.host.core_pressure() } else { 0.0 };
+        self.backing_off.borrow_mut().review(elapsed, pressure);
     }
 
     fn queue(&self, class: Class) -> &Queue {
@@ -122,7 +137,10 @@ impl Scheduler {
                 Urgency::CanWait => queue.pacer.borrow_mut().book(now, cost, self.is_thread_busy.get()),
                 _ => now,
             };
-            let start = start.max(queue.put_off_until.get());
+            let mut start = start.max(queue.put_off_until.get());
+            if class == Class::CleaningRead {
+                start = start.max(self.backing_off.borrow_mut().book(now, cost));
+            }
             if start > now {
                 host.sleep_until(start).await;
             }

@@ -50,6 +50,7 @@ impl Volume {
     }
 
     pub(super) fn count_write(&self, bytes: u64) {
+        self.scheduler.note_written(bytes.div_ceil(BLOCK) as u32);
         let mut counters = self.ownership.cell.counters.borrow_mut();
         counters.client_writes += 1;
         counters.client_written_bytes += bytes;

@@ -171,7 +171,11 @@ async fn keep_warm(routes: Rc<Routes>, cell: Rc<CellClient>) {
         {
             routes.resources.scheduler.put_off(Class::CleaningRead, CLEANING_PUT_OFF_FOR);
         }
-        routes.host.spawn(rewarm(routes.host.clone(), readers_in(&routes, &cell), away));
+        let (host, readers) = (routes.host.clone(), readers_in(&routes, &cell));
+        routes.host.spawn(async move {
+            host.run_behind();
+            rewarm(host, readers, away).await
+        });
     }
 }
 

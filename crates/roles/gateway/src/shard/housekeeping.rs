@@ -75,6 +75,7 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         let before = std::mem::replace(&mut working_time, host.working_time());
         let worked = working_time - before;
         routes.resources.scheduler.set_thread_busy(traffic.keeps_thread_busy(worked.div_duration_f32(TICK)));
+        routes.resources.scheduler.review_cores(TICK, traffic.has_clients());
 
         let (bitmaps, indexes) = (&routes.resources.bitmaps, &routes.resources.indexes);
         let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum::<u64>()

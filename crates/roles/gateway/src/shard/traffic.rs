@@ -7,8 +7,11 @@ use weir_host::Streams;
 const BUSY_ABOVE: f32 = 0.4;
 /// With fewer volumes in use, one of them may be writing far more than a paced cleaner could follow.
 const LEAST_VOLUMES_TO_PACE: usize = 4;
+/// Fewer requests than this in one review are not worth slowing anything for.
+const LEAST_REQUESTS_TO_GIVE_WAY: u64 = 25;
 
 pub struct Traffic {
+    requests: u64,
     /// Each volume that is in use is a stream.
     pub streams: Streams,
 }
@@ -22,7 +25,11 @@ impl Traffic {
             sum_of_squares += requests * requests;
         }
         let effective = (sum * sum / f64::max(sum_of_squares, 1.0)).round() as usize;
-        Self { streams: Streams { active: used_volumes, effective } }
+        Self { requests: sum as u64, streams: Streams { active: used_volumes, effective } }
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.requests >= LEAST_REQUESTS_TO_GIVE_WAY
     }
 
     /// Whether background work should be paced. `working` is the share of its time in which the thread had work.
