@@ -44,7 +44,7 @@ For a volume like those of `full-cell`, the seeks in the merit take 320 ms to 26
 
 ## Turns, and what failed on the way
 
-These are runs of `full-cell`, which is offered 1,800 writes a second.
+These are runs of `full-cell`, which is offered 1,800 writes a second. Most had a warm-up of 70 s instead of 120, so they measure the first pass over the fill, which is the dearest.
 
 | Build | Carried | Write p99 | Spindles busy |
 |---|---|---|---|
@@ -54,13 +54,40 @@ These are runs of `full-cell`, which is offered 1,800 writes a second.
 | Four smaller ones, in any order, and more room beside garbage | 557 | 69 s | 72% |
 | Four at a time by worth, and outputs in the GC reserve | 1,795 | 158 ms | 74% |
 | Six at a time by worth | 1,303 | 55 s | 75% |
-| **Three by worth, the next three reading, and none cut short** (two runs, each on four cores of a busy VM) | 1,808 | 39 and 44 ms | 74% |
+| Three by worth, the next three reading, and none cut short. The first two runs had four cores each of a busy VM | 1,808, 1,808, 1,760 | 39 ms, 44 ms, 4.6 s | 75% |
+| The same, with outputs of half the length in the last room | 310, 497 | 70 s | Falling to 0 |
+| **Up to six while no writer would wait for their room** | 1,795, 1,795 | 8.3 and 8.7 ms | 78% |
 
 - **Open outputs are the hidden use of room.** Sixteen of 36 MiB are all that this cell has to spare. More of them only queue at the spindles, while writers wait.
 - **Equal turns collapse.** Once the cell is behind, every volume is over its share. The quiet ones then used their turns on thin garbage, and the cell moved 20 bytes for each one written.
 - **An output that was cut short frees nothing.** With little room a stripe was retried at a quarter of its size, and its sources stayed. A merge now waits for the others instead.
+- **A limit on an order's size must never exclude a single extent.** With halved outputs the long extents kept their garbage for good, and the cell stood still. One extent is now limited only by the room.
 
 `one-large-volume` passes, with a write p99 of 14 ms. It merges 100 MiB/s, where one output at a time would manage about half.
+
+## Waves
+
+In `real-peak` merges came in waves of 11 s, which filled the processors and then left them idle. Any swing of the room for garbage is multiplied by the cost of freeing it.
+
+| Cause | Now |
+|---|---|
+| All logs rested and were flushed together, and their garbage took up to half of the runs' share meanwhile | The budget has them flushed one by one, about three times as often |
+| The allowance rose at once and fell by 5% a second, which alone doubles the merges | Within 15% of its target it follows the average of 20 s, unless writers are about to wait |
+| A log that could afford one whole extent opened two, which lowered the allowance until it could not | What is affordable covers both extents, and they shrink with it |
+| Merges went on at their full rate beside a repair | Garbage may then grow into half of the room that it usually leaves |
+
+In a quarter of that cell at 0.4 of the rate, merges move 132 MiB/s before the loss for 66 written, 93 during the repair and 140 afterwards. So **they still move about two bytes for each,** with 11.5% of garbage.
+Their peaks are about twice their mean. The last two changes were measured only together.
+
+A fill is flushed once its copies take twice what is still free, and the burst that a paced writer may have shrinks with the room. The longest wait of five fast fills was 1.2 s. It is now under 1 s in four seeds of six, and 1.01 s in the others.
+
+## What is open
+
+- **A full cell that loses a large node beside maintenance may leave extents degraded.** Its test passes only while nothing has been flushed, so a second one has runs and is expected to fail.
+  While the other large node is away, repair fills the small ones. Making way afterwards would move good pieces to a node in maintenance, which is forbidden. That is read from the code, and has not been traced.
+- **`garbage-and-loss` fails.** After the loss of two of its twelve nodes it carries three quarters of its writes, which wait for the journals.
+- `skew-striped` passes with 91.4% of the bound. The aim of 95% would take a smaller growth reserve.
+- A flush reads all of its log, however little of it is live.
 
 ## Not built
 
@@ -76,4 +103,4 @@ These are runs of `full-cell`, which is offered 1,800 writes a second.
 | `filling_journals_have_the_longest_log_flushed_…` | It has two more cases in which nothing is due |
 | `short_neighbours_go_along_with_a_victim_…` | Its rule is gone. `the_more_an_output_costs_…` checks the successor in the same way |
 | `no_order_meets_an_objection_…` | It also runs all further merges, in any order |
-| Three tests of full cells were expected to fail | They pass unchanged |
+| Three tests of full cells were expected to fail | They pass unchanged, and one has a successor that still fails |

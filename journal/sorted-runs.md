@@ -243,7 +243,7 @@ In an overloaded simulated cell, both changes together cut the merged bytes by 1
 
 - **Writers can still wait for seconds.** Five deep fills took a real cell of eight nodes of 768 MiB to its last room, on a loaded machine. The longest stall was 1.5 s in one run and 6.9 s in another, in which flushes found no room for 4 s.
   A flush asks for room ten times before it is planned again, which is likely a part of that. That cell had room for 4.5% of garbage, and then merged 7.6 bytes for each written.
-- **One volume's merges go no faster than one output at a time,** each with its round trips and its sync.
+- One volume's merges went no faster than one output at a time. [They now have helpers](merge-turns.md).
 - A live slot that is lost and may yet return keeps its whole run from being merged.
 
 ## Replaced tests

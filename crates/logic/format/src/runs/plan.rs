@@ -129,7 +129,8 @@ pub fn next_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
 
 /// Returns a merge that can run beside those under way. It has one output, so it holds no room while it waits for more.
 pub fn further_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
-    let runs = runs_of(sources);
+    let (runs, limits) =
+        (runs_of(sources), &Limits { room_bytes: limits.room_bytes.min(limits.extent_bytes), ..*limits });
     is_overrun(&runs, limits).then(|| free_garbage(&runs, limits, limits.extent_bytes))?
 }
 
@@ -210,8 +211,8 @@ fn bound_runs<'a>(stretches: impl Iterator<Item = &'a [Run<'a>]> + Clone, limits
     Some(order_for(cheapest, Cause::ManyRuns))
 }
 
-/// Of all the neighbouring runs, and all the neighbouring extents of one run, chooses those with the best merit. They have at most
-/// `most_bytes` that are live.
+/// Of all the neighbouring runs, and all the neighbouring extents of one run, chooses those with the best merit. Several runs have at
+/// most `most_bytes` that are live. One extent is limited only by the room, or a long one could keep its garbage for good.
 fn free_garbage(runs: &[Run], limits: &Limits, most_bytes: u64) -> Option<Order> {
     let mut best = Best { limits, found: None };
     for stretch in runs.split(|run| !run.is_free()) {
@@ -233,7 +234,7 @@ fn free_garbage(runs: &[Run], limits: &Limits, most_bytes: u64) -> Option<Order>
             let mut load = Load::default();
             for (last, extent) in run.extents.iter().enumerate().skip(first) {
                 load = load.plus(Load::of(extent));
-                let most_bytes = if last > first { limits.extent_bytes } else { most_bytes };
+                let most_bytes = if last > first { limits.extent_bytes } else { u64::MAX };
                 if extent.is_taken || load.live_bytes > most_bytes.min(limits.room_bytes) {
                     break;
                 }

@@ -128,6 +128,13 @@ fn a_further_merge_takes_one_output_of_what_is_left_and_only_while_that_has_too_
 }
 
 #[test]
+fn an_extent_that_is_longer_than_an_output_gives_up_its_garbage_even_in_a_cramped_cell() {
+    let (long, cramped) = (runs(Kind::Merged, &[(3000, 900)]), Limits { is_cramped: true, ..LIMITS });
+    assert_eq!(merge_of(&long, cramped), Some((Cause::Garbage, long[0].rectangle)));
+    assert_eq!(further_merge(&long, &cramped), None);
+}
+
+#[test]
 fn of_a_long_run_only_the_extent_with_the_garbage_is_rewritten_and_a_dead_one_needs_no_room() {
     let mut run = runs(Kind::Merged, &[(900, 0), (0, 900), (900, 0), (900, 0)]);
     (0..).zip(&mut run).for_each(|(nth, extent)| extent.rectangle = rectangle(1..9, nth * 10..nth * 10 + 10));

@@ -37,12 +37,10 @@ const OFFERS_PER_GATEWAY_AND_ROUND: usize = 2;
 const ADOPTER_TURN: Duration = Duration::from_secs(30);
 /// No room is expected of a flush that has got nowhere for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
-/// Nodes destage from about two thirds on, which leaves the flushes time.
-const FILLING_JOURNAL: f32 = 0.4;
+/// Nodes destage from a third or two thirds on.
+const FILLING_JOURNAL: f32 = 0.3;
 /// The rest of the journals is for the extents that are open, or are being flushed.
 const JOURNALS_SHARE_FOR_WAITING: f64 = 0.38;
-/// The copies of the logs that wait may take this share of the room for garbage. Beyond it, merges lose more than flushes gain.
-const ROOM_SHARE_FOR_WAITING: f64 = 0.13;
 /// A shorter log costs less to destage than its run would cost to merge.
 const WORTHWHILE_SLOTS: u32 = 1024;
 /// An extent that has been due for this long is from an earlier release, or from an outage. Either way it has much company.
@@ -354,8 +352,7 @@ impl Rewrites {
         };
         let copies = |policy: Policy| f64::from(policy.copies());
         let gain = |policy: Policy| copies(policy) - env.space.cold_scheme(policy).expansion();
-        let for_room = env.space.contested_bytes(env.volumes);
-        let for_room = for_room.and_then(|bytes| first_beyond(ROOM_SHARE_FOR_WAITING * bytes as f64, &gain));
+        let for_room = first_beyond(env.space.room_for_waiting_logs(env.volumes) as f64, &gain);
         let for_journals = room_in_filling_journals(env.nodes)
             .and_then(|bytes| first_beyond(JOURNALS_SHARE_FOR_WAITING * bytes as f64, &copies));
         let for_room =

@@ -199,14 +199,8 @@ impl SpaceAccounts {
                 || (is_scarce && self.begun_trim_bytes > 0);
             (
                 under_pressure,
-                self.decide_garbage_allowance(
-                    backlog,
-                    cx.now,
-                    nodes,
-                    volumes,
-                    extents,
-                    under_pressure || is_tight,
-                ) as f32,
+                self.decide_garbage_allowance(backlog, cx.now, nodes, volumes, extents, under_pressure)
+                    as f32,
             )
         };
         let small_extent_slots = self.small_extent_slots(extents);

@@ -13,6 +13,8 @@ use weir_wire::control::runs::OpenOutput;
 
 /// So many pieces of open outputs keep a spindle busy, while as many again are being read for.
 const PIECES_PER_SPINDLE: usize = 2;
+/// So many get a tenth more out of it, but are not worth making a writer wait.
+const MOST_PIECES_PER_SPINDLE: usize = 4;
 
 #[derive(Default)]
 pub struct MergeTurns {
@@ -27,6 +29,8 @@ pub struct MergeLoad {
     pub open_pieces: usize,
     /// The pieces that a further output would have.
     pub width: usize,
+    /// Whether writers would have room beside it.
+    pub is_affordable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,14 +47,15 @@ impl MergeTurns {
         let asker = (call.volume, call.worker.0);
         self.waiting.retain(|&other, (_, asked_at)| other != asker && now - *asked_at < KEPT_FOR);
         let turns_for = |pieces: usize| pieces.div_ceil(load.width);
-        let all_pieces = PIECES_PER_SPINDLE * load.spindles;
-        let free_turns = turns_for(all_pieces.saturating_sub(load.open_pieces));
+        let usual_pieces = PIECES_PER_SPINDLE * load.spindles;
+        let has_spare_turn = load.is_affordable && load.open_pieces < MOST_PIECES_PER_SPINDLE * load.spindles;
+        let free_turns = turns_for(usual_pieces.saturating_sub(load.open_pieces)).max(has_spare_turn.into());
         let worths = || self.waiting.values().map(|&(worth, _)| worth);
         if worths().filter(|&worth| worth > call.worth).count() < free_turns {
             return Turn::Now;
         }
         let is_next =
-            worths().filter(|&worth| worth >= call.worth).count() < free_turns + turns_for(all_pieces);
+            worths().filter(|&worth| worth >= call.worth).count() < free_turns + turns_for(usual_pieces);
         self.waiting.insert(asker, (call.worth, now));
         if is_next { Turn::Next } else { Turn::Later }
     }
@@ -83,7 +88,7 @@ mod tests {
                 avoid: Vec::new(),
                 garbage: Garbage(0),
             };
-            let load = MergeLoad { spindles: 8, open_pieces, width: 6 };
+            let load = MergeLoad { spindles: 8, open_pieces, width: 6, is_affordable: false };
             turns.take(Instant(0) + Duration::from_millis(millis), &call, load)
         };
         let full = [(1, 0.5), (2, 0.3), (3, 0.2), (4, 0.1)].map(|(serial, worth)| ask(0, serial, worth, 18));

@@ -117,9 +117,6 @@ impl SpaceAccounts {
         let least_slots = call.least_slots;
         let slots = call.slots.min(self.settings.max_output_slots(policy)).max(least_slots);
         let worthwhile_slots = WORTHWHILE_OUTPUT_SLOTS.clamp(least_slots, slots);
-        if call.worker.is_helper() && !self.has_room_for_helper(policy, slots) {
-            return None;
-        }
         let open = Open {
             volume: call.volume,
             epoch: call.epoch,

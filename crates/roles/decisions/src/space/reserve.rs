@@ -149,8 +149,8 @@ impl SpaceAccounts {
             || level.can_clean(as_copies(all_slots))
     }
 
-    /// No writer is to wait because of a helper's output.
-    pub(super) fn has_room_for_helper(&self, policy: Policy, slots: u32) -> bool {
+    /// Whether no writer would wait because of an output of so many slots.
+    pub fn can_afford_output(&self, policy: Policy, slots: u32) -> bool {
         let level = self.level(policy.copies());
         !self.is_broken(policy)
             && self.free_bytes_after_output(policy, slots) >= level.gc_bytes + level.extent_bytes

@@ -51,6 +51,9 @@ impl ControllerState {
         let not_yet =
             |state: &Self, is_next| Ok(Opened::NotItsTurn { gate, space: state.space.summary(), is_next });
         let rivals = self.rivals_of(policy, &call);
+        if worker.is_helper() && rivals.is_some_and(|load| !load.is_affordable) {
+            return wait(self);
+        }
         match rivals.map(|load| self.space.merge_turns.take(self.cx.now, &call, load)) {
             None | Some(Turn::Now) => {}
             Some(turn) => return not_yet(self, turn == Turn::Next),
@@ -105,6 +108,7 @@ impl ControllerState {
                 .map(|(_, node)| node.spindles())
                 .sum(),
             open_pieces: of_merges.map(|(_, it)| it.layout.pieces().len()).sum(),
+            is_affordable: self.space.can_afford_output(policy, call.slots),
             width: self.space.cold_scheme(policy).width(),
         })
     }

@@ -24,7 +24,7 @@ const FULL_OVERRUN: f64 = 0.5;
 const OVERRUN_AT_OTHERS_COST: (f64, f64) = (2.0, 6.0);
 /// However slow its cleaner is, a volume may write 1 MB/s.
 const MOST_SECONDS_PER_SLOT: f64 = 0.004;
-/// A writer may be this far ahead of its pace before it waits.
+/// A writer may be this far ahead of its pace before it waits, and less as the room runs out.
 const BURST: Duration = Duration::from_millis(500);
 /// The weight that earlier rounds keep at the end of each new one.
 const MEMORY: f64 = 0.75;
@@ -106,7 +106,7 @@ impl WritePace {
             .max(cost_of(self.flushes.get(), self.need_for_flushes(crowding)));
         let paid_until = self.paid_until.get().max(now);
         self.paid_until.set(paid_until + Duration::from_secs_f64(cost));
-        now + (paid_until - now).saturating_sub(BURST)
+        now + (paid_until - now).saturating_sub(BURST.mul_f32((1.0 - crowding).clamp(0.0, 1.0)))
     }
 }
 

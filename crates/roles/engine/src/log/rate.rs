@@ -72,14 +72,18 @@ impl WriteRate {
     /// Returns the size of an extent if the log cannot afford the usual two. New blocks would stay in smaller ones for good.
     fn frugal_slots(&self, now: Instant, most: u32) -> Option<u32> {
         let affordable = self.affordable_slots.filter(|_| self.recent_new_slots < self.recent_slots / 2.0)?;
-        let usual = self.usual_slots(now, most);
-        (affordable < usual)
-            .then(|| affordable.max(self.slots_in(now, FRUGAL_LIFETIME)).max(MIN_SLOTS).min(usual))
+        let (usual, least) =
+            (self.usual_slots(now, most), self.slots_in(now, FRUGAL_LIFETIME).max(MIN_SLOTS));
+        // The room that is open must not jump with what is affordable, since it decides that in turn.
+        let slots = if affordable / 2 >= least { affordable / 2 } else { affordable.max(least) };
+        (affordable / 2 < usual).then_some(slots.min(usual))
     }
 
     /// Whether the log should have its next extent open all the time, and on other nodes.
     pub fn wants_escape(&self, now: Instant, most: u32) -> bool {
-        (self.is_busy() || self.is_stream(now)) && self.frugal_slots(now, most).is_none()
+        let is_affordable =
+            self.frugal_slots(now, most).is_none_or(|slots| self.affordable_slots >= Some(2 * slots));
+        (self.is_busy() || self.is_stream(now)) && is_affordable
     }
 
     pub fn wants_more_than(&self, now: Instant, room_slots: u32, most: u32) -> bool {
@@ -132,8 +136,9 @@ mod tests {
 
     #[test]
     fn a_log_of_overwrites_keeps_open_what_it_can_afford_but_no_less_than_a_second_of_writes() {
-        let of_overwrites = [None, Some(9000), Some(800), Some(0)].map(|slots| wishes(slots, false));
-        assert_eq!(of_overwrites, [(2000, true), (2000, true), (800, false), (500, false)]);
+        let of_overwrites =
+            [None, Some(9000), Some(2400), Some(800), Some(0)].map(|slots| wishes(slots, false));
+        assert_eq!(of_overwrites, [(2000, true), (2000, true), (1200, true), (800, false), (500, false)]);
         assert_eq!(wishes(Some(0), true), (2000, true));
     }
 }

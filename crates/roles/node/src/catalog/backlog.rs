@@ -109,8 +109,8 @@ pub struct Backlog {
     scheduled_slots: u32,
     /// How many pieces are scheduled on each spindle that has any.
     scheduled_pieces: FxHashMap<DeviceId, u32>,
-    /// When the last quarter of the journal began to be filled, when the next did, and how many slots that has.
-    quarters: (Instant, Instant, u32),
+    /// How long it has lately taken to fill a quarter of the journal, when the present one began, and how many slots that has.
+    quarters: (Duration, Instant, u32),
     rested_at: FxHashMap<DeviceId, Instant>,
     spare_rounds_until: Instant,
     shortage_is_recent_until: Instant,
@@ -126,7 +126,11 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(nominal_slots: u32) -> Self {
-        Self { nominal_slots, ..Self::default() }
+        Self {
+            nominal_slots,
+            quarters: (LEAST_TIME_TO_AWAIT_FLUSHES / 4, Instant::default(), 0),
+            ..Self::default()
+        }
     }
 
     pub fn pieces(&self) -> usize {
@@ -229,14 +233,17 @@ impl Backlog {
             tail.addresses.push_back(address);
         }
         self.slots += 1;
-        let (last, next, slots) = self.quarters;
-        self.quarters = if slots < self.nominal_slots / 4 { (last, next, slots + 1) } else { (next, now, 0) };
+        let (usual, began, slots) = self.quarters;
+        self.quarters = match slots < self.nominal_slots / 4 {
+            true => (usual, began, slots + 1),
+            false => ((3 * usual + (now - began).min(LEAST_TIME_TO_AWAIT_FLUSHES)) / 4, now, 0),
+        };
     }
 
     /// Returns the size of the journal, unless it is too small or is being filled too fast for logs to be flushed in time.
     pub fn slots_that_can_await_flushes(&self, now: Instant) -> u32 {
-        let (last, next, _) = self.quarters;
-        let is_slow = 4 * (next - last).max(now - next) >= LEAST_TIME_TO_AWAIT_FLUSHES;
+        let (usual, began, _) = self.quarters;
+        let is_slow = 4 * usual.max(now - began) >= LEAST_TIME_TO_AWAIT_FLUSHES;
         if is_slow && self.nominal_slots >= LEAST_SLOTS_TO_AWAIT_FLUSHES { self.nominal_slots } else { 0 }
     }
 
@@ -335,9 +342,9 @@ impl Backlog {
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
         let are_tails_long = self.slots as usize >= self.tails.len() * LONG_TAIL_SLOTS;
         let high = match () {
-            _ if are_tails_long && now < self.costly_compaction_is_recent_until => HIGH_FILL_OF_LONG_TAILS,
             // To destage more after a shortage would slow the cleaners, and so cause the next.
             _ if self.awaits_cleaners(now) => FILL_WHILE_AWAITING_CLEANERS,
+            _ if are_tails_long && now < self.costly_compaction_is_recent_until => HIGH_FILL_OF_LONG_TAILS,
             _ if now < self.shortage_is_recent_until => HIGH_FILL_AFTER_SHORTAGE,
             _ => HIGH_FILL,
         };

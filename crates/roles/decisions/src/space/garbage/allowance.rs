@@ -15,6 +15,9 @@ const MAX_ALLOWANCE: f64 = 4.0;
 /// While there is room, the allowance falls by no more than a factor of e in this long, so that volumes do not all
 /// begin to clean at the same moment.
 const DECAY_TIME: Duration = Duration::from_secs(20);
+/// Within this factor of its target, the allowance follows only the target's average over that time. The room swings with the
+/// logs, and merges that followed it would come in waves.
+const SWING: f64 = 1.15;
 /// Writers count as being served for this long after one of them has got an extent.
 const SERVED_FOR: Duration = Duration::from_secs(1);
 
@@ -35,8 +38,10 @@ pub struct SpareRoom {
 /// The condition of the cell, which decides how fast the allowance may fall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CellCondition {
-    /// The cell is nearly full, or will be once its suspects are lost. The allowance falls at once.
+    /// Writers are about to wait. The allowance falls at once.
     ShortOfRoom,
+    /// The cell is nearly full, or will be once its suspects are lost. The allowance is never far above its target.
+    Tight,
     /// Cleaning for a further loss would slow the repair of this one, so it waits until the repair is over.
     Repairing,
     Healthy,
@@ -105,11 +110,15 @@ impl GarbageAllowance {
         let target = fits_now.min(fits_after_loss) * self.backoff;
 
         let elapsed = now - std::mem::replace(&mut self.decided_at, now);
-        let decayed = self.ratio * (-elapsed.div_duration_f64(DECAY_TIME)).exp();
+        let decay = (-elapsed.div_duration_f64(DECAY_TIME)).exp();
+        let decayed = self.ratio * decay;
+        let is_near = (target / SWING..=target * SWING).contains(&self.ratio);
+        let usual = if is_near { target * (1.0 - decay) + decayed } else { target };
         self.ratio = match condition {
             CellCondition::ShortOfRoom => target,
-            CellCondition::Repairing => target.max(decayed).max(self.ratio.min(fits_now)),
-            CellCondition::Healthy => target.max(decayed),
+            CellCondition::Tight => usual,
+            CellCondition::Repairing => usual.max(decayed).max(self.ratio.min(fits_now)),
+            CellCondition::Healthy => usual.max(decayed),
         };
         self.ratio
     }
@@ -163,6 +172,23 @@ mod tests {
             decide(allowance, 5, (125, None), CellCondition::ShortOfRoom)
         };
         assert!(after_waiting(true) == 0.125 && after_waiting(false) < 0.001);
+    }
+
+    #[test]
+    fn the_allowance_does_not_follow_small_swings_of_the_room_unless_writers_are_about_to_wait() {
+        let allowance = &mut GarbageAllowance::default();
+        assert_eq!(decide(allowance, 0, (200, None), CellCondition::Tight), 0.2);
+        for second in 1..50 {
+            let ratio = decide(
+                allowance,
+                second,
+                (if second % 10 < 5 { 220 } else { 180 }, None),
+                CellCondition::Tight,
+            );
+            assert!((0.195..0.205).contains(&ratio), "{ratio}");
+        }
+        assert_eq!(decide(allowance, 50, (180, None), CellCondition::ShortOfRoom), 0.18);
+        assert_eq!(decide(allowance, 51, (100, None), CellCondition::Tight), 0.1);
     }
 
     #[test]

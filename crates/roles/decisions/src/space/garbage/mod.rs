@@ -32,6 +32,11 @@ const LEAST_CROWDING: f32 = 0.01;
 /// Garbage leaves room for this many outputs, unless that is over half of the spare room.
 const OUTPUTS_BESIDE_GARBAGE: u64 = 4;
 
+/// Logs may take this share of the room for garbage. Beyond it, merges lose more than longer flushes gain.
+const LOGS_SHARE: f64 = 0.13;
+/// While garbage wants no room, they may take so many times what is still free. So a fill's flushes begin before it has to wait.
+const LOGS_PER_FREE_BYTE: u64 = 2;
+
 #[derive(Default)]
 pub struct GarbagePlan {
     allowance: GarbageAllowance,
@@ -57,10 +62,18 @@ impl SpaceAccounts {
         self.garbage.allowance.note_room_for_writer(now);
     }
 
-    /// Returns the raw bytes that garbage may take, if it wants them or room is tight.
-    pub fn contested_bytes(&self, volumes: &Volumes) -> Option<u64> {
-        Some(self.garbage.allowed_bytes)
-            .filter(|&bytes| self.is_tight() || volumes.garbage_bytes() > bytes / 2)
+    /// Returns how many more raw bytes the logs that wait for a flush may take than their runs will.
+    pub fn room_for_waiting_logs(&self, volumes: &Volumes) -> u64 {
+        let above_tight = |copies: u8| {
+            let level = self.level(copies);
+            level.free_bytes.saturating_sub(level.tight_bytes()).saturating_mul(copies.into())
+        };
+        let allowed_bytes = self.garbage.allowed_bytes;
+        let unwanted_bytes = match volumes.garbage_bytes() > allowed_bytes / 2 {
+            true => 0,
+            false => volumes.copies_in_use().map(above_tight).min().unwrap_or(u64::MAX),
+        };
+        unwanted_bytes.saturating_mul(LOGS_PER_FREE_BYTE).max((LOGS_SHARE * allowed_bytes as f64) as u64)
     }
 
     /// Returns the factor by which the volume's owner multiplies the cell's allowance.
@@ -92,12 +105,13 @@ impl SpaceAccounts {
         nodes: &Membership,
         volumes: &Volumes,
         extents: &Extents,
-        mut is_short_of_room: bool,
+        is_short_of_room: bool,
     ) -> f64 {
         // An owner reports its garbage late, so the figure may still count extents that have shrunk or gone.
         let live_bytes = extents.raw_bytes().saturating_sub(volumes.garbage_bytes());
         let log_bytes = extents.open_raw_bytes();
         let suspect_bytes = at_risk_bytes(nodes);
+        let mut is_tight = volumes.copies_in_use().any(|copies| self.level(copies).is_tight());
         let mut rooms = SmallVec::<[_; 2]>::new();
         for copies in volumes.copies_in_use() {
             let level = self.level(copies);
@@ -105,7 +119,7 @@ impl SpaceAccounts {
             let mut kept_bytes = raw(level.gc_bytes);
             // If losing the suspects would make writes wait for the cleaners, the cleaners begin now.
             if suspect_bytes > 0 && raw(level.free_bytes) < raw(level.tight_bytes()) + suspect_bytes {
-                is_short_of_room = true;
+                is_tight = true;
                 kept_bytes += suspect_bytes;
             }
             let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes(volumes));
@@ -113,9 +127,13 @@ impl SpaceAccounts {
             let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
             let spare_bytes = reachable_bytes.saturating_sub(kept_bytes);
             let beside_bytes = raw(OUTPUTS_BESIDE_GARBAGE * level.victim_bytes).min(spare_bytes / 2);
+            let leaving = |bytes: u64| ((spare_bytes - bytes) as f64 / allowance::GARBAGE_SHARE) as u64;
+            let usual_bytes = spare_bytes.min(leaving(beside_bytes));
+            // Merges are dearest beside a repair. So garbage may then grow into half of the room that it usually leaves.
+            let lent_bytes = (spare_bytes + spare_bytes / 8).min(leaving(2 * beside_bytes));
+            let is_repairing = backlog.degraded_bytes > 0 && suspect_bytes == 0;
             rooms.push(SpareRoom {
-                now_bytes: spare_bytes
-                    .min(((spare_bytes - beside_bytes) as f64 / allowance::GARBAGE_SHARE) as u64),
+                now_bytes: if is_repairing { usual_bytes.max(lent_bytes) } else { usual_bytes },
                 after_loss_bytes: capacities.find_map(|&bytes| raw(bytes).checked_sub(live_bytes)),
                 after_one_loss_bytes: raw(level.capacity_after_losses[0])
                     .checked_sub(live_bytes.saturating_sub(log_bytes))
@@ -125,6 +143,7 @@ impl SpaceAccounts {
         }
         let condition = match (is_short_of_room, backlog.degraded_bytes) {
             (true, _) => CellCondition::ShortOfRoom,
+            _ if is_tight => CellCondition::Tight,
             (false, 1..) => CellCondition::Repairing,
             (false, 0) => CellCondition::Healthy,
         };

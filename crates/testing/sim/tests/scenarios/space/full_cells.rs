@@ -251,17 +251,23 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
 
 #[test]
 fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed() {
-    check_trims_before_resuming(&[16, 16, 8, 8, 8, 8]);
+    check_trims_before_resuming(&shape(&[16, 16, 8, 8, 8, 8], 32));
 }
 
 #[test]
 fn a_larger_full_cell_is_repaired_and_takes_trims_before_its_node_is_resumed() {
-    check_trims_before_resuming(&TWO_LARGE_NODES);
+    check_trims_before_resuming(&shape(&TWO_LARGE_NODES, 32));
 }
 
-fn check_trims_before_resuming(mebibytes: &[u64]) {
+#[test]
+#[should_panic(expected = "repair has not ended")]
+fn a_full_cell_of_runs_is_repaired_and_takes_trims_before_its_node_is_resumed() {
+    check_trims_before_resuming(&Shape { encode_after: 5 * SECOND, ..shape(&TWO_LARGE_NODES, 32) });
+}
+
+fn check_trims_before_resuming(shape: &Shape) {
     for seed in 0..8 {
-        let cluster = Cluster::new(seed, shape(mebibytes, 32));
+        let cluster = Cluster::new(seed, shape.clone());
         let guests = fill(&cluster, 3, 3);
         cluster.world.run_for(15 * SECOND);
         cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
