@@ -255,6 +255,15 @@ impl Cache {
         runs.iter().flat_map(|run| run.indices().map(|index| (index, self.heat_of(run)))).collect()
     }
 
+    /// Lists the runs that have been read or are kept, and that a cache of only so many `slots` would lose. It goes through all runs.
+    pub fn hot_runs_beyond(&self, slots: u32) -> Vec<(Run, Heat)> {
+        let beyond = self
+            .index
+            .runs_from(Default::default())
+            .filter(|run| run.address + run.slots > slots || run.is_filling);
+        beyond.map(|run| (run, self.heat_of(&run))).filter(|&(_, heat)| heat > Heat::UNREAD).collect()
+    }
+
     /// Makes a piece's slots the first to be evicted, because another piece is about to replace it.
     pub fn demote(&mut self, piece: PieceId) {
         self.probes.forget(piece, 0..u32::MAX);

@@ -1,6 +1,7 @@
 //! Lends the end of a flash device's cache to the copy of the metadata.
 //!
 //! The shard is replaced by one with the same layout and fewer slots. That is handed a small index, and reads a large one, so it stays warm.
+//! A small cache may lose much in this way, so its successor fetches again what was hot.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -33,6 +34,12 @@ impl FlashCache {
         if let Some(shard) = shard() {
             shard.is_retired.set(true);
             self.left_credit.borrow_mut().insert(device, shard.cache.borrow().credit_for_written());
+            if shard.index_if_small().is_some() {
+                let slots = shard.layout.slots_before(shard.region.end - ample.min(room.size_bytes()));
+                let lost = shard.cache.borrow().hot_runs_beyond(slots);
+                let mut displaced = self.displaced.borrow_mut();
+                displaced.entry(device).or_default().extend(lost.into_iter().chain(shard.displaced.take()));
+            }
             shard.unwritten.take().into_iter().for_each(|(run, _)| shard.fill(&[run], run.first, None));
             // If the device leaves the cache meanwhile, nobody is left to end the write.
             let is_in_use = || self.shards.borrow().iter().any(|it| Rc::ptr_eq(&it.0, &shard));

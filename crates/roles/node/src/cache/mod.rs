@@ -46,6 +46,7 @@ pub struct FlashCache {
     /// What each shard that has been retired for that leaves to its successor.
     left_credit: RefCell<BTreeMap<u64, u32>>,
     left_indexes: RefCell<BTreeMap<u64, Vec<u8>>>,
+    displaced: RefCell<BTreeMap<u64, Vec<(weir_cache::Run, Heat)>>>,
     journaled: RefCell<JournaledHeat>,
     /// Each pair is a piece of this node's, and another of the same stripe of which it may have slots.
     ties: RefCell<BTreeSet<(PieceId, PieceId)>>,
@@ -67,6 +68,7 @@ impl FlashCache {
             lent_more: Signal::default(),
             left_credit: RefCell::default(),
             left_indexes: RefCell::default(),
+            displaced: RefCell::default(),
             journaled: RefCell::default(),
             ties: RefCell::default(),
             benefit: RefCell::default(),
@@ -107,6 +109,9 @@ impl FlashCache {
                 let credit = self.left_credit.borrow_mut().remove(&region.identity);
                 let index = self.left_indexes.borrow_mut().remove(&region.identity);
                 let shard = Shard::new(&self.host, region, lent_bytes);
+                shard
+                    .displaced
+                    .replace(self.displaced.borrow_mut().remove(&shard.region.identity).unwrap_or_default());
                 credit.into_iter().for_each(|slots| shard.cache.borrow_mut().inherit_credit(slots));
                 shards.push((shard.clone(), self.host.spawn_scoped(shard.run(store.clone(), index))));
             }

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures::future::join3;
+use futures::future::join4;
 use weir_cache::{Cache, Run};
 use weir_core::{FlashClass, Heat, PieceId, slot};
 use weir_device::Device;
 use weir_host::{Host, Signal};
+use weir_wire::node::Class;
 
 use super::layout::Layout;
 use crate::format::Mask;
@@ -30,6 +31,8 @@ pub struct Shard {
     pub(super) is_writing: Cell<bool>,
     /// It is about to be replaced by a smaller one, and begins no further write.
     pub(super) is_retired: Cell<bool>,
+    /// The hot runs that lay beyond its end in the shard before it, and have yet to be fetched again.
+    pub(super) displaced: RefCell<Vec<(Run, Heat)>>,
 }
 
 impl Shard {
@@ -48,12 +51,32 @@ impl Shard {
             is_unsaved: Cell::new(false),
             is_writing: Cell::new(false),
             is_retired: Cell::new(false),
+            displaced: RefCell::default(),
         })
     }
 
     pub(super) async fn run(self: Rc<Self>, store: Rc<Store>, inherited_index: Option<Vec<u8>>) {
         self.restore_index(&store, inherited_index).await;
-        join3(self.write_for_ever(), self.save_for_ever(), self.age_kept_slots()).await;
+        join4(
+            self.write_for_ever(),
+            self.save_for_ever(),
+            self.age_kept_slots(),
+            self.fetch_displaced(&store),
+        )
+        .await;
+    }
+
+    /// Each stays in the list while it is read, in case this shard is replaced too.
+    async fn fetch_displaced(&self, store: &Rc<Store>) {
+        let next = || self.displaced.borrow().last().copied();
+        while let Some((run, heat)) = next() {
+            if let Ok(slots) = store.read(run.piece, run.indices(), Class::Warming).await {
+                let reserved =
+                    self.cache.borrow_mut().offer(run.piece, run.first, &vec![heat; run.slots as usize]);
+                self.fill(&reserved, run.first, Some(&slots));
+            }
+            self.displaced.borrow_mut().pop();
+        }
     }
 
     async fn age_kept_slots(&self) {
