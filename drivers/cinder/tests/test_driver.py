@@ -144,6 +144,12 @@ class DriverTest(DriverCase):
         shown = weir("volume", "show", volume.name)
         self.assertEqual((shown["copies"], shown["caps"]["ops_per_second"], shown["tenant"]), (2, 500, "other"))
 
+    def test_a_type_gives_a_class_of_flash_and_a_retype_changes_it(self) -> None:
+        volume = self.create("archive")
+        self.assertEqual(weir("volume", "show", volume.name)["flash"], "never")
+        self.assertTrue(self.driver.retype(None, volume, {"id": "plain"}, None, BACK_END))
+        self.assertEqual(weir("volume", "show", volume.name)["flash"], "auto")
+
     def test_free_space_is_that_of_the_policy_and_a_new_volume_counts_as_provisioned(self) -> None:
         self.create()
         before, after = self.driver._stats, start_driver()._stats
@@ -168,7 +174,7 @@ class DriverTest(DriverCase):
         for options, words in mistakes:
             with self.assertRaisesRegex(VolumeBackendAPIException, words):
                 start_driver(**options)
-        for kind, words in [("mistyped", "no extra spec"), ("wordy", "whole number")]:
+        for kind, words in [("mistyped", "no extra spec"), ("wordy", "whole number"), ("eager", "auto or never")]:
             with self.assertRaisesRegex(VolumeBackendAPIException, words):
                 self.create(kind)
         with self.assertRaisesRegex(VolumeBackendAPIException, "none of the gateways"):

@@ -118,6 +118,13 @@ sub refusal($action) {
     return eval { $action->(); 'no refusal' } // $@;
 }
 
+subtest 'a storage gives its disks a class of flash' => sub {
+    my $always = { %$scfg, 'weir-flash' => 'always' };
+    my $allocate = sub ($kib) { $plugin->alloc_image('weir', $always, 90, 'raw', undef, $kib) };
+    like(refusal(sub { $allocate->(64 * 1024 * 1024) }), qr/more always on flash/);
+    $plugin->free_image('weir', $always, $allocate->(1024));
+};
+
 subtest 'disks are allocated, listed, grown and freed' => sub {
     is_deeply([allocate(100), allocate(100), allocate(1001)], [qw(vm-100-disk-0 vm-100-disk-1 vm-1001-disk-0)]);
     is_deeply(disks(100), [qw(weir:vm-100-disk-0 weir:vm-100-disk-1)]);
