@@ -28,7 +28,27 @@ On real processes, writers that gave up every 2 s fell from 8,900 a second to 2,
 - A flood was a volume with 4 MiB in flight, and waiting in the gateway counted. So any backlog of small writes made one. Now time in the gateway and at journals does not count.
 - Floods keep two thirds of what they moved. But their flushes counted only once the limit was in force, so guests kept about a third. Flushes now always count.
 
-The first change alone gave 3,218. FIGURES
+The first change alone gave 3,218 on a shared machine. With both, we ran the whole trial once on 20 cores of a quiet VM, for 10 to 13 s in each row. The start's build was not run there.
+
+| The greedy volumes have outstanding | Their op/s | Steady read and write p99, ms |
+|---|---|---|
+| 96 cold reads of 8 KiB | 2,955 | 1.2, 1.9 |
+| 1,536 | 5,087 | 1.1, 1.7 |
+| 12,000, and give up after 2 s | 5,516 | 1.4, 2.4 |
+| 48 writes of 16 KiB | 8,523 | 5.3, 9.1 |
+| 1,536 | 9,015 | 4.4, 8.1 |
+| 12,000, and give up after 2 s, which happened only 7 times | 9,288 | 4.9, 7.9 |
+| None, in the 6 s after that | | 3.0, 4.5 |
+
+On the shared machine the start's build had carried 8,854 reads in the third row, since spindles merge a longer queue of so little data. Its steady reads then had a p99 of 242 ms.
+
+On that quiet VM, with the read cache off, three outside checks passed in one run each. Other work of this release has a part in that.
+
+| | Read p99, ms | Write p99, ms | |
+|---|---|---|---|
+| `neighbours` | 5.2 | 8.3 | The floods wrote 260 and read 844 MiB/s. Five of the 25 seconds had a write p99 of 10 ms or more |
+| `late-node`, its worst phase | 1.5 | 3.7 | |
+| `all-at-once` | 17 | 12 | The longest stall was 87 ms |
 
 ## What a neighbour can still take
 
@@ -42,6 +62,7 @@ A small index is now handed over in memory.
 
 Owners already reported each volume's slow requests by stage once a second. They now add the rule that held it longest. The leader names volumes, by cause, once the cell has missed the goal for ten seconds.
 A warning for every single volume was not built, since among 3,000 some always read cold data. At first the cause was weighed by time, and one second of long waits then hid a new cause for half a minute. Each report now has the same weight.
+A steady volume was also named for one slow read in a second, so it must now be five over the goal in its recent reports together.
 
 A volume is degraded if its lineage covers a degraded extent. The leader keeps those in order of their anchors, so a list costs one look-up for each span. Stripes that only await narrowing are not counted.
 

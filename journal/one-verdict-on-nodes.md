@@ -2,7 +2,7 @@
 <!-- Volumes: only silence or a lasting lag has a node gone around, and nothing that is costly follows from a moment's doubt -->
 
 A gateway took a node for failed if one probe was 50 ms later than another node's, even while answers poured out of it. It then decoded, and moved that node's hot blocks to others, which made those late too.
-Now **a node that is heard from is only busy.** Reads and logs share one verdict and one deadline, and the costly remedies wait until the absence is sure.
+Now **a node that is heard from is only busy,** unless no other has been in trouble for ten seconds. Reads and logs share one verdict and one deadline, and the costly remedies wait until the absence is sure.
 In the simulator's cell with full networks, a short queue carries 15,000 to 21,000 requests in 10 s, where [the earlier rules](overload.md) had a mean of 11,700.
 
 ## The problem
@@ -49,7 +49,10 @@ and a dozen more within that second, behind the rewarming that the first had set
 
 A node that had never answered its probe was at first excused in an overload like the others. A takeover through a narrow link then waited 440 ms for a dead node, and missed its limit.
 
+**To wait for every node that is heard from went too far.** A recorded fault run of an idle cell narrowed one node's link to 1 Mbit/s, and reads took 440 ms and a write 909, where they had taken under 100.
+Such a node is now away at the deadline, if no other is behind or has been given up on for ten seconds. Without that memory, one seed in ten of the scenario above fell to 74%, since the longest queue moves from node to node.
+
 ## Replaced tests
 
-The four unit tests of the health's state machine went with it. Four of the verdict take their place, for silence, hung flash, a slow network and an overload. A node now returns after one probe and not three, so that rule has no test.
+The four unit tests of the health's state machine went with it. Five of the verdict take their place, for silence, hung flash, a trickle, a slow network and an overload. A node now returns after one probe and not three, so that rule has no test.
 The three of a log's lateness assert the same actions, and take a verdict in place of a cause. No scenario was changed.

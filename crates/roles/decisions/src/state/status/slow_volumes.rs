@@ -20,14 +20,16 @@ use crate::state::ControllerState;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The shares of reads and of writes that may take over 10 ms. The p99 of writes may be 20 ms.
 const ALLOWED_SLOW_SHARES: [f32; 2] = [0.01, 0.05];
-/// A nearly idle cell has too few requests to judge by, unless it is over the goal by this many.
+/// A cell or a volume is not judged by a few slow requests, but must be over the goal by this many.
 const LEAST_EXCESS: f32 = 5.0;
 /// A larger request takes long to transfer, and seldom comes from flash.
 const MAX_JUDGED_BYTES: f32 = (128 << 10) as f32;
 /// A look that finds the goal missed adds two marks, and any other takes one away. So a warning takes ten bad seconds to come,
-/// and up to six good ones to go.
+/// and four good ones to go.
 const MARKS_TO_WARN: u8 = 10;
-const MOST_MARKS: u8 = 12;
+const MOST_MARKS: u8 = 11;
+/// The weight that a volume's earlier reports keep at each new one.
+const MEMORY: f32 = 0.8;
 
 #[derive(Default)]
 pub struct SlowVolumes {
@@ -42,6 +44,8 @@ pub struct SlowVolumes {
 struct SlowVolume {
     marks: u8,
     has_missed: bool,
+    /// By how many slow reads and writes its recent reports were over the goal together. One slow read can spoil a report.
+    excess: [f32; 2],
     /// This is from its last report that missed the goal.
     p99_ms: f32,
     held_by: Option<Hold>,
@@ -74,10 +78,11 @@ impl SlowVolumes {
         if usage.capped_share > 0.0 {
             return;
         }
-        let (mut slow, mut p99_ms) = (SlowRequests::default(), 0.0f32);
+        let (mut slow, mut p99_ms, mut excesses) = (SlowRequests::default(), 0.0f32, [0.0; 2]);
         for (kind, traffic) in [usage.reads, usage.writes].into_iter().enumerate() {
             let excess = excess_of(traffic, ALLOWED_SLOW_SHARES[kind]);
             self.excess[kind] += excess;
+            excesses[kind] = excess;
             if excess > 0.0 {
                 (slow, p99_ms) = (slow.plus(&traffic.slow), p99_ms.max(traffic.p99_ms));
             }
@@ -86,8 +91,11 @@ impl SlowVolumes {
             let volume = self.volumes.entry(id).or_default();
             (volume.has_missed, volume.p99_ms) = (true, p99_ms);
             volume.held_by = usage.held_by.get().copied();
-            volume.stages = volume.stages.map(|share| share * 0.75);
+            volume.stages = volume.stages.map(|share| share * f64::from(MEMORY));
             slow.shares().into_iter().for_each(|(stage, share)| volume.stages[stage as usize] += share);
+        }
+        if let Some(volume) = self.volumes.get_mut(&id) {
+            volume.excess = [0, 1].map(|kind| volume.excess[kind] * MEMORY + excesses[kind]);
         }
     }
 
@@ -149,7 +157,8 @@ impl ControllerState {
         let SlowVolumes { cell_marks, volumes, .. } = &self.slow_volumes;
         let is_cell_slow = *cell_marks >= MARKS_TO_WARN;
         let mut by_cause = BTreeMap::<Cause, Vec<(&str, f32)>>::new();
-        for (&id, slow) in volumes {
+        for (&id, slow) in volumes.iter().filter(|(_, slow)| slow.excess.iter().any(|&it| it >= LEAST_EXCESS))
+        {
             let Some(volume) = self.volumes.get(id) else { continue };
             let is_held = slow.marks >= MARKS_TO_WARN && matches!(slow.cause(), Cause::Held(_));
             if is_held || (is_cell_slow && slow.marks >= MARKS_TO_WARN / 3) {

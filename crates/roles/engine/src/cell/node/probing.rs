@@ -149,6 +149,7 @@ impl Node {
             let (sent_at, was_away) = (self.host.now(), self.is_unresponsive());
             let mut answer = self.call(&Probe::Read);
             let (mut worst, was_slow) = (Verdict::Prompt, self.shows_overload());
+            let mut has_trickled = false;
             let has_passed = loop {
                 let waited = self.host.now() - sent_at;
                 let step = if was_away { LONGEST_PROBE } else { (waited / 8).max(SILENT_AFTER / 3) };
@@ -160,6 +161,9 @@ impl Node {
                         self.conclude(self.judge_wait(sent_at, was_slow));
                     }
                 }
+                if self.is_unresponsive() && worst != Verdict::Away {
+                    has_trickled = self.heard_at() > sent_at;
+                }
                 worst = worst.max(self.probes.verdict_on_reads());
             };
             self.probes.owed_since.set(None);
@@ -169,7 +173,9 @@ impl Node {
                 self.yardstick.note_answered(sent_at);
                 if worst == Verdict::Away && !self.is_late() {
                     self.probes.false_alarm_at.set(Some(self.host.now()));
-                    self.yardstick.note_false_alarm();
+                    if !has_trickled {
+                        self.yardstick.note_false_alarm();
+                    }
                 }
                 let is_busy = took >= deadline && worst != Verdict::Away;
                 self.conclude(if is_busy { Verdict::Behind } else { Verdict::Prompt });
@@ -194,11 +200,19 @@ impl Node {
         let quiet_since = heard_at.max(sent_at);
         let from = quiet_since + SILENT_AFTER / 2;
         let is_overtaken = now >= from && yardstick.has_answer_sent_since(from, self.id);
+        let is_other_in_trouble = |it: &Node| {
+            it.id != self.id
+                && it.is_up()
+                && (it.shows_overload() || it.probes.of_reads.get() != Verdict::Prompt)
+        };
         Wait {
             waited: now - sent_at,
             silent_for: now - heard_at.max(late_since),
             is_overtaken: is_overtaken && now - quiet_since >= SILENT_AFTER,
             is_passed_over: self.probes.newest_served.get() > sent_at,
+            is_alone: now - sent_at >= yardstick.deadline()
+                && yardstick.count(is_other_in_trouble) == 0
+                && yardstick.has_answer_sent_since(sent_at + SILENT_AFTER, self.id),
             is_overloaded: yardstick.is_overloaded() && (was_slow || heard_at > sent_at),
         }
         .verdict(yardstick.deadline())

@@ -3,7 +3,7 @@
 //!
 //! The controller takes a second or more to miss a node, so each gateway judges for itself too. However long a node's
 //! queue, something keeps coming out of it. So silence shows within the [deadline](crate::cell::yardstick) that a node has
-//! stopped, and a node that is heard from is only busy. To read around that one would add to everybody's load.
+//! stopped, and one that is heard from is only busy, unless it is slow all by itself. To read around busy nodes would add to the load.
 
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub struct Wait {
     pub is_overtaken: bool,
     /// Whether the node itself has answered a later read, so that the probe waits for its flash and in no link.
     pub is_passed_over: bool,
+    /// Whether other nodes have answered later calls, and none has lately been in trouble. Load would hardly hit only one.
+    pub is_alone: bool,
     /// Whether the cell is overloaded, and this node has shown that too.
     pub is_overloaded: bool,
 }
@@ -53,11 +55,14 @@ pub struct Wait {
 impl Wait {
     pub fn verdict(self, deadline: Duration) -> Verdict {
         let patience = if self.is_overloaded { deadline * DEADLINES_IN_AN_OVERLOAD } else { deadline };
-        let has_hung = self.waited
-            >= if self.is_passed_over { deadline * DEADLINES_UNTIL_STALLED } else { LONGEST_PROBE };
+        let longest = match () {
+            _ if self.is_alone => deadline,
+            _ if self.is_passed_over => deadline * DEADLINES_UNTIL_STALLED,
+            _ => LONGEST_PROBE,
+        };
         match () {
             _ if self.silent_for >= if self.is_overtaken { patience } else { LONGEST_PROBE } => Verdict::Away,
-            _ if has_hung && !self.is_overloaded => Verdict::Away,
+            _ if self.waited >= longest && !self.is_overloaded => Verdict::Away,
             _ if self.is_overtaken && !self.is_overloaded => Verdict::Silent,
             _ if self.waited >= deadline => Verdict::Behind,
             _ => Verdict::Prompt,
@@ -135,7 +140,14 @@ mod tests {
 
     fn silent(ms: u64) -> Wait {
         let waited = Duration::from_millis(ms);
-        Wait { waited, silent_for: waited, is_overtaken: true, is_passed_over: false, is_overloaded: false }
+        Wait {
+            waited,
+            silent_for: waited,
+            is_overtaken: true,
+            is_passed_over: false,
+            is_alone: false,
+            is_overloaded: false,
+        }
     }
 
     fn heard(ms: u64) -> Wait {
@@ -156,6 +168,12 @@ mod tests {
     fn a_node_whose_flash_hangs_is_away_although_its_spindles_answer() {
         let passed_over = |ms| Wait { is_passed_over: true, ..heard(ms) }.verdict(DEADLINE);
         assert_eq!([160, 165].map(passed_over), [Verdict::Behind, Verdict::Away]);
+    }
+
+    #[test]
+    fn a_node_that_trickles_while_all_others_are_prompt_is_away_at_the_deadline() {
+        let alone = |ms| Wait { is_alone: true, ..heard(ms) }.verdict(DEADLINE);
+        assert_eq!([50, 55].map(alone), [Verdict::Prompt, Verdict::Away]);
     }
 
     #[test]

@@ -106,6 +106,24 @@ fn a_node_that_pauses_for_50_ms_loses_no_log() {
     }
 }
 
+/// Its answers come in small parts, so it is never silent. There are more reads than may be hedged.
+#[test]
+fn a_node_whose_link_only_trickles_is_gone_around_while_all_others_are_prompt() {
+    let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(7) };
+    let cluster = Cluster::new(1, shape);
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..BLOCKS);
+    cluster.world.run_for(10 * SECOND);
+    for node in 0..7 {
+        cluster.world.narrow(&Machine::Node(node).to_string(), 512 << 10);
+        let everywhere = join_all((0..BLOCKS).map(|block| guest.begin_read(block..block + 1)));
+        assert!(cluster.world.try_block_on(250 * MILLISECOND, everywhere).is_some(), "waited for n{node}");
+        cluster.world.narrow(&Machine::Node(node).to_string(), 1 << 30);
+        cluster.world.run_for(12 * SECOND);
+    }
+}
+
 #[test]
 fn a_node_that_has_restarted_is_read_from_as_soon_as_the_controller_lists_it_as_up() {
     let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(7) };
