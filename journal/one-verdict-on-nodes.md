@@ -50,7 +50,10 @@ and a dozen more within that second, behind the rewarming that the first had set
 A node that had never answered its probe was at first excused in an overload like the others. A takeover through a narrow link then waited 440 ms for a dead node, and missed its limit.
 
 **To wait for every node that is heard from went too far.** A recorded fault run of an idle cell narrowed one node's link to 1 Mbit/s, and reads took 440 ms and a write 909, where they had taken under 100.
-Such a node is now away at the deadline, if no other is behind or has been given up on for ten seconds. Without that memory, one seed in ten of the scenario above fell to 74%, since the longest queue moves from node to node.
+Such a node is now away at the deadline, if no other is behind or has been given up on for ten seconds.
+
+One seed of the scenario above later fell to 74%. We blamed that rule, wrongly. A flush had silenced six nodes, which counted towards an overload only once they answered again. Meanwhile seven volumes seemed to be at rest, and flushed too.
+Silent nodes now count at once, and no short rest is believed in an overload.
 
 ## Replaced tests
 

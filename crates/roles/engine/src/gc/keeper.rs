@@ -309,7 +309,7 @@ impl Keeper {
         let is_believed = || {
             unwritten_for >= REST_AFTER
                 || self.is_under_pressure()
-                || self.ownership.cell.nodes.most_keep_up()
+                || (self.ownership.cell.nodes.most_keep_up() && !self.ownership.cell.nodes.are_overloaded())
         };
         self.ownership.info.is_snapshot || (unwritten_for >= self.rest_after() && is_believed())
     }

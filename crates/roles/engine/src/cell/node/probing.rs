@@ -127,9 +127,7 @@ impl Node {
         if verdict >= Verdict::Behind {
             self.watch();
         }
-        if [before, verdict].contains(&Verdict::Behind) {
-            self.yardstick.count_busy_nodes();
-        }
+        self.yardstick.count_busy_nodes();
     }
 
     /// A node is behind no longer, once nothing has been late enough to have it probed again.

@@ -101,10 +101,12 @@ impl Node {
         self.probes.verdict_on_reads() == Verdict::Behind
     }
 
-    /// To read around a node in an overload only moves its queue to others, so they may never all be busy at once.
+    /// To read around a node in an overload only moves its queue to others, so they may never all be busy at once. One
+    /// that is silent counts until the controller misses it too.
     pub(in crate::cell) fn shows_overload(&self) -> bool {
         let is_recent = |at| self.host.now() - at < FALSE_ALARM_REMEMBERED_FOR;
-        self.is_busy() || self.probes.false_alarm_at.get().is_some_and(is_recent)
+        let is_doubted = self.is_unresponsive() && self.is_up() && self.probes.owed_since.get().is_some();
+        self.is_busy() || is_doubted || self.probes.false_alarm_at.get().is_some_and(is_recent)
     }
 
     pub(in crate::cell) fn is_behind_with_appends(&self) -> bool {
