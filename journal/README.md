@@ -17,6 +17,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 ## Volumes
 
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
+- [admission](admission.md): a backlog waits at its gateway, where it is dropped with its client, and status says why volumes are slow
 - [aged-main-job](aged-main-job.md): the main job at 80% full beside a backup, its scenario, and why it still fails at the whole rate
 - [backups](backups.md): the mover, the bucket's format, deleting without locks, and the pace of shipments
 - [block-map](block-map.md): a map too large for memory, kept in the volume's own log
@@ -49,6 +50,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-busy-volume](one-busy-volume.md): other threads send for a full loop, prefetching, and the floors for large requests
 - [one-rule-for-the-end](one-rule-for-the-end.md): one function decides where a log ends
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes
+- [one-verdict-on-nodes](one-verdict-on-nodes.md): only silence or a lasting lag has a node gone around, and nothing that is costly follows from a moment's doubt
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [overload](overload.md): why lateness everywhere is not taken for failure
 - [real-peak](real-peak.md): what `real-peak` does with sorted runs, encryption and cheaper requests together, and why it still passes at no rate
