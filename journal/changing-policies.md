@@ -52,3 +52,13 @@ It is low on unequal nodes because copies can use room that stripes cannot reach
 At first the room for a conversion was taken only out of the free space that status reports. Seed 9100809 with snapshots then filled the cell with writes and flattening, which go
 by admission and not by that figure, and 3 MiB was never converted. Admission and copying out now leave that room too. A conversion may also use half of the reserve for overwrites,
 because new data is admitted a whole extent at a time and can overshoot.
+
+## Finer rules of policies
+
+**A new policy** holds for every write that begins after the command has succeeded. The command waits until the volume's gateway has left its old
+extents, or has lost the volume. If that takes over 10 s, it fails and says so, the change goes on, and the command can be repeated. What is stored is converted in the background, behind clients and repair, and goes
+on after any restart. The volume's last writes need a gateway for that. `volume show` and `status` say how much is left, and until then that part is only as safe as it was. It includes the map that finds the
+volume's blocks, so use `--wait` before you count on the volume surviving more. The volume's
+snapshots change with it, and its clones do not. Data that several of them share gets the strongest of their policies, so giving one clone a
+third copy converts its template too. The change is refused if the conversion would not fit, and otherwise its room is taken out of free space at once.
+Copies whose number is right are not converted: if the policy has gained a stripe, they get it as they go cold, like any others.

@@ -46,3 +46,27 @@ Snapshots are not counted. Only operators can take them.
 With several cells the directory has the quotas, and asks every cell what the tenant has before it admits anything, one call at a time. It could have kept the sums itself,
 but then the cells would no longer have the last word. A growth or a change of tenant that the directory has given up waiting for may still land later, and so
 exceed a quota by that one call.
+
+## Finer rules of deletions, tenants and quotas
+
+Deleting is refused while a volume has snapshots. It is also refused while it is attached or has a client, unless `--force` is given.
+That first disconnects the clients, which takes up to 7 s if one of their gateways is silent. If the command is interrupted meanwhile, the volume may stay.
+`undelete` waits until no gateway can serve a client from before the deletion, which takes up to 7 s if one is silent.
+
+A deleted volume is kept for as long as the controllers' `--keep-deleted` said when it was deleted. That is a day by default, and no time in a
+[local cluster](../docs/guide/local-cluster.md) unless its spec says otherwise. Time in which the cell has no controller, or takes no commands, does not count.
+With several cells, nor does time in which the directory or any other cell is down, and status says so. While a cell is down, `list --deleted` and `purge` cover the others and exit non-zero,
+and `undelete` needs `--id`, since that cell may keep a volume of the same name.
+
+`set-tenant` gives a volume and its snapshots to another [tenant](../docs/guide/security.md#who-may-do-what), who can then read all that they hold. The old tenant's
+clients are disconnected first, and operators' go on. Clones keep their own tenants. Until every gateway has confirmed that, or has lost its lease, neither tenant can open
+the volume, and it cannot be grown or rolled back. A gateway that has died holds this up for 7 s. The controller finishes the change even if the command is interrupted.
+The volume is handed over on the way, so an operator's client that is writing to it may have to connect again.
+It is refused while a tenant's volume has an attachment, since a hypervisor needs no tenant's credentials. In a cluster without credentials, only those count that serve NVMe/TCP, or were made through the API or with `--hypervisor`.
+
+A quota limits the number of a tenant's volumes and the sum of their sizes, in all cells together. Creating, cloning, growing, undeleting
+and `set-tenant` are refused beyond it, so no guest's write ever fails for it. A rollback to a larger size is refused only to a tenant's admin, who with several cells must first grow the volume to that size.
+A quota may be set below what the tenant has. A limit that is left out stays as it is, `--size none` lifts one, and `--none` lifts both.
+
+**Snapshots and deleted volumes** are bounded by the same quota. A tenant gets no new volume, growth or snapshot while it stores more than twice the quota's size in all, as `tenant list` shows.
+So it takes at most the room of three times that size in copies. Nor does it get a volume or a snapshot once it has 256 snapshots and deleted volumes for each volume of its quota. Deleting and undeleting are never refused for this, and `weir volume purge` gives the room back. With several cells, a snapshot is checked against what the tenant stores in its own cell.

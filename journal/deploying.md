@@ -75,3 +75,27 @@ not even in almost two minutes without a majority of etcd. The directory's unit 
 | Status warned for a moment that a loss could stop writes, while a cell of 16 GiB was being filled fast and was 49% full | Nothing. Two scrapes of that whole fill had it, and the alert waits for two minutes. [The cause](bugs/false-warning-of-a-loss.md) was found later |
 
 **etcd 3.6 has still not been run.** No package of it was at hand. With 3.5.16 from Debian 13, twenty real tests of revocation and of spare parts passed, once. That 3.6 takes the list as DER rests on reading its source.
+
+## Finer rules of labels and names
+
+By default, nodes with the same `--machine` are one failure domain, and a node without that label belongs to the machine of the other members at its address, or else is its own. Loopback does not count as an address. For a trial on one machine, give the controller `--failure-domain node`. The package labels every node. With eight racks or more, give each
+bundle its `--rack`, and add `--failure-domain rack` to `CONTROLLER_FLAGS`. Choose before storing data if you can. A node is turned away if it lacks the label of a level that you have chosen,
+or if its label differs from another node's only in case or spaces.
+
+The cell records its failure domain, and a controller that lacks the flag goes by the record. So a cell that was begun by node stays so, and status warns if it has two pieces on one machine.
+To raise the level later, label every node, as by joining it again with a bundle that has a `--rack`. Then restart
+a controller with the wider `--failure-domain`. It takes over, and extents with two pieces in one domain are degraded until one has been moved.
+The new level holds for all data and all new writes once status no longer warns of it.
+The level stays as it is while a node lacks the label, or the widest extent would have no spare domain, and that controller's status then says so.
+To lower it, give every controller the narrower level and `--lower-failure-domain`, and take that flag away afterwards. A node that returns in
+another domain is refused until its pieces have been rebuilt, so drain it before you move it.
+
+An address can pass to another cluster. So give every process and command `--cluster-name`, or `WEIR_CLUSTER_NAME`, with a name that no other cluster has. A controller or a directory
+with a name turns away a caller that has another or none, and one without a name turns away all that have one. A command then says so, and a role logs it and keeps trying.
+A local cluster draws a name when this release first starts one of its processes, and [the guide](../docs/guide/deploying.md) puts one in `cluster.env`.
+Without credentials, a role listens beyond loopback only if it has a name.
+
+To name a running cluster, restart its controllers with the name, then the directory's processes, and then the rest. Nodes and gateways that have joined their cell go on working meanwhile, since they know its store.
+A gateway without the name is turned away by the directory, so it acts as [if that were down](../docs/guide/cells.md#the-directory) until you restart it.
+The first leader with a name also writes it into etcd, as the key `which-cluster` below the store's prefix. A process without that name never leads that store, and a command without it
+neither backs it up nor restores over it. Backups do not hold that key, and a restore leaves it. To rename a cluster, delete it with `etcdctl` once the last process with the old name has stopped.

@@ -63,3 +63,47 @@ Any heartbeat that arrived after the command counted as proof that the node was 
 
 The review's three scripts pass, with and without their triggers. That for last copies does not always put any on the unplugged disk. A variant that does showed the warning, the refusal, and all data back after `--lose-data` and `disk add`.
 A cell of 21f389c9 with two nodes in doubt beneath late mounts was upgraded, once with the nodes first and once with the controller first. Both nodes were turned away, one joined with its mount and one by `node rejoin`, and all data read right after a blackout with three more late mounts.
+
+## Finer rules of disks
+
+A disk fails alone, and its node stays up. It counts as dead when it fails writes or all reads, or completes no write or no read for 30 s. It is checked every
+second, and is used again if it recovers, or comes back at its path as a new device. It must show its label first: one that comes back empty, or as another disk, stays failed and is not written.
+If it comes back with an older state of its contents, what it lacks is rebuilt.
+
+- **A dead spindle's** pieces are rebuilt at once, all over the cell, and free space falls by what the disk added.
+- **A spindle with a part that takes no writes** counts as failed, and so does any disk whose file system is full. Its pieces are moved. It cannot be removed while it can be read and has pieces:
+  to give those up, unplug it or use `--fail-disk` first.
+- **With its flash dead,** a node serves what is on its spindles and takes no new data, and only what had not left the flash is rebuilt. The journal moves to a second flash device
+  once nothing in it is needed. If flash can be read but not written, its last slots may stay until you remove it.
+
+A drain is refused if the cell would lose its headroom, or any other room that a node's drain must leave. That of a node's last spindle is checked as the node's own would be. A drain counts from when it is accepted, and begins once the node answers.
+
+A node finds an added disk again after a restart, since its other disks and the controller remember the path.
+If its flags name none of its disks, it cannot start without a controller that has the cell's metadata.
+A disk that you take out of the flags is no longer used, and counts as missing. If you change the flags' paths and leave none that names one of its disks, so do the added disks. `weir disk add` or `weir disk resume` takes such a disk back.
+
+The controller records them, and a start finds them by their labels, at any of the node's paths. Only a node whose name is new or has been forgotten formats disks unasked.
+
+| A node finds | What happens | If the change is meant |
+|---|---|---|
+| None of its disks, or an old copy from before one was added or removed | It stays out of the cell, as if it were off, and joins within a second of its disks | `weir node rejoin n3` |
+| A blank disk, or none, in the place of one of its own | That one counts as missing, and is used again within seconds of appearing. A volume whose last writes may be on it can wait for it | `weir node rejoin n3` for all such disks, or `weir disk add` or `weir disk remove` for one |
+| A disk in its flags that is not one of its own | It leaves the disk alone | `weir disk add n3 PATH` |
+| Another node's disk | It leaves the disk alone | `weir disk add n3 PATH --overwrite`, once the other node has given it up. In a cluster with a directory, a disk from outside the cell needs `--lose-data` too |
+
+Status names each case and its command. `weir node rejoin` gives up every disk that the node lacks, and adds the blank ones that it has. With `--overwrite` it adds those that hold something else too.
+Check the mounts first, and **never put it in a routine script:** a mount that comes afterwards hides what the node has stored since.
+If the command says that too few nodes have saved the change, look at status once the others are back. It asks for the rejoin again if the metadata store had gone back.
+
+In a local cluster, `weir up` gives `node rejoin --overwrite` for each node that it starts again, as soon as a controller accepts that. It never adds `--lose-data`.
+It leaves out a node in whose directory it has ever seen a mount or a link, since that node's disks may only be late or hidden.
+
+**If a path changes under a running node,** because a mount or a link has come or gone, or the file has been deleted, the next start will miss that disk. Within seconds status warns, the disk gets no new data, and what it holds is moved.
+If too few other nodes are left, writes wait, and in the end get ENOSPC.
+Bring the path back, or drain and remove the disk. Until then no other disk can be added at that path.
+
+- **One path for each disk.** A second path to a disk, as a SAS disk with two ports has, is listed as failed and not used.
+
+- **Bad sectors.** Limit a drive's own retries at each boot, with `smartctl -l scterc,70,70`, since a disk that is silent for 30 s counts as failed. A node starts without
+  a spindle that takes 10 s longer to read than all its other disks, and takes it back once it has been read.
+- **io_uring** is used if the kernel allows it. If not, as in some containers, the log says so, and a pool of threads is used.

@@ -26,3 +26,13 @@ Both store nothing, speak to [the API](http-api.md), and give each host one atta
 
 The real kernel found two faults that the stand-ins had hidden. The file that deletes an NVMe controller cannot be opened for reading too. And a disk that had just been closed still looked open, presumably because udev was probing it,
 so deactivating left it connected. A disk now counts as in use only if it stays open for two seconds.
+
+## Finer rules of the Cinder driver
+
+A retype changes the policy and the caps in place. One to or from multi-attach needs `--migration-policy on-demand`, and copies the volume, zeros too.
+Without that flag it fails, and Cinder may show the volume as multi-attach all the same. A second guest is then refused.
+
+- **With several [cells](../docs/guide/cells.md),** each is a pool, such as `weir-cell-1`, and a clone stays in its source's. The pool with the back end's name has the older volumes and some new ones, in any cell, and shows the room of the cell that fills first.
+
+- **The guests of one host share its attachment** of a multi-attach volume. If another guest is attaching just then, or is shelved, a detach leaves it. It then ends within a minute of the last guest's record, unless the host is still connected.
+- **An attachment that Cinder has forgotten** is ended before a deletion, a revert, a rebuild from an image or a transfer, once its gateways have had no client for 12 s. If it has one, or a gateway is away, the call is refused. `weir volume detach` ends it anyway.

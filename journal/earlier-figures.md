@@ -397,3 +397,15 @@ The same cluster at 6,000 op/s, at 61d49fe, on a shared machine.
 | Memory of all processes, MiB | 303-335 | 314-348 | 323-348 | 334-359 | 331-363 | 328-364 |
 
 Space in use, garbage included, was 3,656 MiB after six minutes, and 3,717 to 3,793 from the twelfth on. Memory rose by about 20 MiB in the first twenty minutes, and not after.
+
+## What TLS cost at cec8a378
+
+This is one volume of three copies under `weir bench`, on tmpfs, on a quiet 32-core VM without AVX-512. The figures are the medians of [three runs](../docs/reference/performance.md#one-volume).
+
+| | TLS on every hop, with signed slots |
+|---|---|
+| 4 KiB, 70% reads, op/s | 87,000 |
+| 1 MiB reads, MiB/s | 1,020 |
+| 1 MiB writes, MiB/s | 820 |
+
+When [an earlier build](earlier-figures.md#one-volume-before-its-loop-had-relief) ran these loads both ways, TLS halved the first two and took a third off the last.

@@ -111,3 +111,17 @@ Sharing root keys through the store, as [the metadata's secrets](metadata-secret
 ## Replaced tests
 
 None.
+
+## Finer rules of the root key and of erasure
+
+The store, its backups and the nodes' copies have the keys of volumes, backup targets and remotes only under the **root key**, which is in none of them. **Without it, all data is lost.**
+A controller that lacks it stops, and names the key. So a cell that has encrypted data cannot go back to running without credentials.
+
+By default the root key follows from the authority's key, so new credentials from that authority, or from one that `--succeeds` it, open the keys in every store, backup and node's copy.
+Keep a copy of the authority. Each controller also saves its root keys in `kept-root-keys-CELL`. Credentials from release 0.2.0 hold none, and status then asks you to renew them.
+
+| The data is unreadable to whoever has | From |
+|---|---|
+| Disks of nodes, etcd's disks or backups of the metadata, but no root key | The moment when it is written |
+| The nodes' disks, the root key and the store's present records | The deletion of the volume's key |
+| Those, and an older backup, or old bytes on etcd's or the nodes' disks | The destruction of every root key that was in use before that deletion |

@@ -48,3 +48,13 @@ what it holds after a burst is steady, while glibc once stayed above the 20 MiB 
 the controller, as drains do: it cannot start processes, and it is among those restarted. Recording the steps for the next
 command to resume would still leave the job waiting for a person. So the command runs itself again in another process group,
 and only reads what that reports. It starts nothing that it was not asked to, so there is still no supervisor.
+
+## Long jobs in a local cluster
+
+Long jobs go on if the command that began them is interrupted or killed. Drains, scrubs and rebalancing belong to the
+controller, and `weir status` shows how far they are. `weir restart` and `weir node replace` run in a process of their own:
+the same command follows one that is under way, `logs/restart.log` and `logs/replace-n3.log` say how it ended, and
+`weir down` ends it.
+
+Before every step it waits until nothing is degraded and all that were running are up. `weir restart --cancel` takes effect
+between steps, and prints the command that goes on from there. A gateway's restart closes its connections, so clients must

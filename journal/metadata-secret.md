@@ -40,3 +40,14 @@ Letting the recovered store name the empty one that it had replaced would have m
 
 A gateway had a like fault. It joined the empty store, and its first lookup was answered by the recovered one. It then kept to the store of its session, which was gone, and never served.
 Keeping to the store only from the next renewal left a moment in which another cluster's controller could end the session, and a scenario caught that. Now a gateway keeps to no store that has no nodes.
+
+## Where the secret is kept
+
+Controllers share their secrets through the store, and each saves them in `kept-secrets-CELL`, beside `kept-crl.pem`. Credentials from release 0.2.0 hold none, so those controllers make their own.
+It outlives etcd as long as one of them keeps that file. Renew a controller's credentials, and it outlives them too.
+
+A cell that has only now got its credentials has copies without a seal, which are believed until all have been sealed. If its store is new too, three nodes must have such copies, and no node
+that calls may have a sealed one or know of a later term. So it would take the keys of three nodes, a lost store and the silence of every other node to forge the metadata.
+
+**To replace the secret,** revoke the controller, operator or etcd member that may have leaked it, copy the list to etcd's members, and then renew the credentials of a controller in each cell.
+A new authority replaces it too. The copies are written again with no restart, and then the old secret counts for nothing, unless the store and every `kept-secrets` file are lost.

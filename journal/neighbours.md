@@ -120,3 +120,13 @@ Its first use was on a scenario that had failed after a change of timing: a node
 twelve seeds, seven had a write that took over 2.5 s, and nearly all of it was queueing. Logs gave up on nodes that were no later than the
 rest, and sent everything again through the full link. Then they opened a replacement extent only after giving up. Now they
 wait while every copy is late in an overload, and open the replacement while they wait for a straggler. Two of the twelve seeds still take 2.6 and 3.0 s.
+
+## Finer rules of caps
+
+**Caps** hold for all of a volume's clients together, through whichever gateways, and take effect on open connections.
+Requests over a cap wait their turn and never fail. A rested volume may burst by a tenth of a second's worth, and a larger request waits for the rest. A trim
+counts as a request with no bytes. A limit that is left out of `cap` stays as it is, and `none` lifts it.
+A cap on operations counts reads, writes, zeroings, trims and requests for block status. Each of the volume's snapshots has the same cap, for itself. Comparing two snapshots counts as up to about 70 operations of each, for every GiB.
+
+With `--burst 60s`, a volume saves up to a minute's worth of what it leaves unused, and may spend that at any speed. A new volume starts with all of it, so a guest boots quickly.
+When a volume goes to another gateway or thread, it keeps only what it has saved since it was last used.

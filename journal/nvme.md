@@ -155,3 +155,32 @@ What that gains by itself was not measured.
 - **Weir's own host was refused at first,** and the simulator could not show it. On one machine a Unix socket stands in for loopback, and has no address to check.
 
 TLS with pre-shared keys came later, and has [its own entry](nvme-tls.md).
+
+## Finer rules for hosts
+
+A gateway that listens on all addresses tells hosts the one from which it reaches the first of those networks, or else its machine's name.
+
+To take the disk away, run `nvme disconnect -n NQN`, and then `weir volume detach`. A host whose attachment has ended is told not to connect again. Linux 6.12 then deletes the disk. Linux 6.1 keeps trying, and is shown at its second try that the disk is gone. If a gateway has restarted in between, that disk's requests wait until `nvme disconnect`.
+
+`--accept-late-writes` [spares them that](../docs/design/abandoned-writes.md#clients-that-cannot-connect-again), but only with one gateway.
+
+A host that has connected before `weir upgrade finish` keeps one address in each portal's network, for as long as that attachment lasts.
+
+Only a gateway that has served a host since its own start can tell it that its attachment has ended. At any other, the host keeps trying until `nvme disconnect`. To replace a key, make a new attachment.
+
+| The gateway in use | The disk stalls for the reconnect delay, and | Because |
+|---|---|---|
+| Is stopped or restarted | Under 0.5 s | It tells the host first, and hands its volumes back |
+| Is killed | About 3 s | Its lease must run out, unless it is started again sooner |
+| Freezes, or its machine dies | About 11 s | Linux waits for a keep-alive, with a `--keep-alive-tmo` of 5 s |
+| Is cut off from the cluster, and not from the host | Under 10 s | It disconnects the host 2 s after its lease has run out, unless it is the attachment's last |
+| Reaches its controller, but no node | Under 10 s | It disconnects the host after about 5 s, and calls its path inaccessible until it reaches a node, unless it is the attachment's last |
+
+Linux drops a path when a command has taken 30 s, and cannot connect again without a controller. So a gateway has a host with multipath send such a command again in time, whether it waits for a controller or for a cap. Under a cap the command keeps its place in the line, however long that is.
+Only if the fault may be the gateway's own, and there is a standby, is the path left to time out.
+
+| | |
+|---|---|
+| Growth | Every path reports the new size at once. A gateway that reaches no controller reports no size: a scan fails after 10 to 20 s, the disk stays as it is, and the host is later told to scan again |
+
+- A gateway changes the key of a queue with TLS after 2^38 records, which hold up to 4 PiB. Linux then drops that path, and connects again.

@@ -55,3 +55,22 @@ A failover outdates every tag, so a request that waited through one now gets 412
 Five tests of the controller's state expected a snapshot to be listed at its cut. They now make the call that lists it, and so does `no_gateway_learns_an_identifier_that_is_not_saved`, whose snapshot is now cut before the nodes are lost, so that there is something to hide.
 The Cinder driver's test of a gateway that falls silent at the last moment sent its request twice with one tag. The second now comes from the driver's own repeat.
 The helper of `real::api` and the audit's caller now send a change again with the newer tag after 412 or 428. So their late requests test the guards alone, as before.
+
+## Finer rules of tags and guards
+
+A tag stands for a moment, so the tag of any answer serves for any change, at any server. Lists have one, and so does the 404 for a volume that is not there yet. A change's answer has the tag for your next change.
+Changes of different volumes never outdate each other's tags, and neither do clones of one source. A snapshot counts as a part of its volume, and a clone conflicts with a change of its source.
+
+Requests for one volume take turns. One that has run for over 10 s can be stopped by the next, and then gets 412 with `may_have_changed: true`. A repeat completes it.
+
+The changes of a tenant's admin or of the backup role outdate only that caller's own tags, so that they cannot lock a platform out. To act only on what you have seen, whoever changes it and however often you repeat, add guards:
+
+| Give | And it cannot |
+|---|---|
+| `?revision=`, with the volume's `attachments_revision` | Attach again after a detach, or end a later attachment with the same key. Nor can it delete, roll back, grow or reconfigure the volume, or take a snapshot of it, after a later attach or detach |
+
+A detach raises `attachments_revision` even if no attachment has the key. It waits for a change of tenant that has begun, since that cannot be called off.
+
+To open a volume or a snapshot without an attachment, use its `export`, which leads to no other. A rename needs `force` if a client has opened the volume by its name alone.
+
+A volume is cloned by way of a snapshot named `cloning-...`. If a server dies meanwhile, a repeat of the request deletes that snapshot, and otherwise the controller does after 8 to 16 minutes.

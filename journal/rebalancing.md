@@ -58,3 +58,30 @@ Now a node that holds under three quarters of its share is given pieces of the f
 - The node must lack 64 of the largest extents, so that the noise of random placement moves nothing.
 - Rounds are spaced so that they write for a tenth of the time of the targets' spindles. By computation, a node of 48 TB then takes about two days in a cell that is 80% full.
 - It evens out bytes, and knows nothing of heat. It has been tested on the controller's state alone, and not measured on real processes.
+
+## Finer rules of moves and drains
+
+- It starts when moves could gain 1% of what the cluster can hold, and makes only moves that gain.
+- With nothing to gain, it slowly gives a node old data until that has three quarters of its share, so that its disks share
+  the load. This takes a tenth of the time of the node's spindles, and so a few days for a large one.
+- A move is a drain's: the new piece is built, the layout switches, and only then is the old piece deleted. Nothing
+  is degraded, and any one node can still be lost and rebuilt throughout.
+- It waits while anything needs repair, or a node is away, being drained or in maintenance.
+- Copies that will become a stripe are left alone, since a flush places them afresh.
+
+Status has `rebalance.moved_bytes`, and in `rebalance.gain_bytes` the most that is still to be gained. When the gain
+is room for stripes, `free_bytes` does not show it: that counts new data as copies.
+
+A drain is refused at once if the other nodes could not hold everything with headroom, and with the room for overwrites, reservations, conversions and [trims](../docs/guide/snapshots.md) of shared blocks; add a node first. It is also refused if too few failure domains would be left to take writes, as beside nodes in maintenance.
+`weir node resume` calls a drain or a replacement off. A drained node that [rejoins](../docs/guide/operations.md#late-disks-and-blank-ones) with new disks is back in service,
+with whatever size it now has.
+
+A node in maintenance takes no new data, except what repair, trims and cleaning have no room for elsewhere after a loss. It may be stopped without being lost, for up to 24 hours. Running the
+
+- It is refused if some extent could not be read, or too few failure domains could be written, without this node and
+  the others that are in maintenance. That goes for a renewal too. Just after a failover it waits until the nodes have been heard.
+
+for rebuilding the largest failure domain of a full cluster. With `--add` or `--retire` (a name or a size) it also
+shows the plan afterwards, and the difference. For a live cluster it runs the real extents through the controller's
+own accounting, and adds what would be free before any rebalancing, and whether the drain would be refused. That leaves out the room for overwrites, reservations, conversions and trims of shared blocks.
+What nodes can hold is what `weir status` would offer on them while they are empty.

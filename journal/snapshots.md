@@ -91,3 +91,12 @@ forced deletion arrives, the cell declines that part, and the directory takes it
 - A clone's first grant lists every extent of its lineage, whether or not its map uses it.
 - A new controller must find each extent's keeper. With 1.5 million extents, one run on a busy machine opened an extent 1.47 s after the kill, against
   0.62 to 0.87 s in earlier runs. Keepers are now looked up once for each span instead of each extent, and that has not been measured again.
+
+## Room for trims of shared blocks
+
+**The first overwrite of a block that a snapshot holds takes new space.** A full cell refuses it, as it refuses a new block. It also refuses
+new snapshots and clones, and so may a cell that is full but for the volume's garbage, up to the moment at which the snapshot is taken. A trim or a zeroing of a part of such a block is a first overwrite too.
+
+A trim of whole blocks frees nothing while the snapshot exists, and makes the volume store its own copy of a part of the map. Room for that is kept from new blocks: 0.15% of what each volume shares, and 96 KiB. If the snapshot was taken just after writes of parts of blocks, it is up to 16 MiB more.
+A snapshot or a clone is refused if the cell cannot keep that room for it, and so is a drain that would take the room. A deleted volume keeps its room until it is purged. A loss can take that room, and none is kept
+in a cell that an older release has filled. Such trims then stop before they take the room of overwrites, and are refused if that lasts for 5 s, or after a minute in which the room has come and gone. Reading, rolling back and deleting need no room.

@@ -120,3 +120,10 @@ The price is cleaning that was not needed, when a node of a fairly full cell com
 Reading F is a search. It is repeated once a tick, or once the bytes that have moved come to a quarter of the distance
 to the growth reserve, which near the reserves is every time. On Harrowgate's fleet an open and its seal together
 took 20 to 27 µs, on a machine with a load of 70 on 32 cores.
+
+## Finer rules of reservations
+
+changes, and it is safe for a day after each nightly snapshot. A smaller reservation is counted to within some percent, and does nothing for a volume that keeps more than that itself.
+
+What is reserved and unused is not free, and shows as reserve in status. It is counted as copies, with 5% more. A trim of striped data frees less than that, so in a full cell new writes to those blocks may wait for a flush. The command is refused if the cell lacks the room. So is a
+snapshot, if the cell cannot reserve again what that takes over. A rollback keeps the reservation, up to the size that it leaves. No growth enlarges it, and a clone has none. A deleted volume's is free until it is brought back. If others have taken that room, the volume comes back without its reservation, and `undelete` says so.

@@ -52,3 +52,19 @@ at every place, and writes down the names and types that it was asked for. The b
 
 A cargo feature would have left test code in every file that it touches. A patch leaves none, and reads as the change that a developer would really make. Its price is that it must
 be kept applying, and a second build of the workspace: 7 minutes of processor time from nothing, and under a second when nothing has changed.
+
+## What refuses which release
+
+| Who | What happens |
+|---|---|
+| An old controller or directory process, after the finish | It stops before it can take over, and writes no record |
+| An old node | It stops before it writes to its disks. One that was away during the finish starts, and is refused by the controller |
+| An old gateway or command | The controller refuses it. Such a gateway serves nothing |
+| A node whose disks are two versions behind, since it was away during a finish | It stops before it writes to its disks. Run it with the release in between until it is `up` |
+| A release two versions beyond the cluster's | It is refused likewise. Upgrade one version at a time, and finish each |
+| A controller whose store has gone back to two versions ago | It stops. Start the controllers on an empty store, which they [recover from the nodes](../docs/design/recorders.md#recovering-a-store) |
+
+### Watching it
+
+`weir status --json` has `upgrade.cluster_version`, and each process in `upgrade.processes`. The metrics are `weir_cell_version`,
+`weir_cell_process_version`, and each process's own `weir_process_version`.

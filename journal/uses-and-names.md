@@ -75,3 +75,10 @@ A use keeps the name that its client has asked for. At first it kept only a flag
 | `a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_client` | It evicts before its rollback, since a client left just before a gateway of 0.3.1 stopped | The load and the bytes are checked as before |
 | Three unit tests that called `check_unused` with a poll: of a lost term's answer, another tenant's lookup, and a new tenant | They ask the poll, the record, and the check of tenants | Each has the same scene and outcome |
 | The script `guest-reconnects-to-another-volume delete` | Its scene needs the freed name to be given out, which is now refused. `a_guest_of_a_bare_name_never_reaches_the_next_volume_of_that_name` takes its place | It demands the refusal, the guest's error, and untouched bytes in the next bearer. `a_guest_of_a_printed_uri_follows_a_rename_and_gets_nothing_after_a_deletion` has the scene with the name given out |
+
+## Finer rules of evictions
+
+**`weir volume clients NAME`** lists the connections of a volume or a snapshot at every gateway, the clients that have gone [without a goodbye](../docs/design/uses.md), and the gateways that did not answer.
+**`weir volume evict NAME ID...`**, or `--all`, disconnects them, drops what they have queued, and ends their use of the volume. It returns once their gateways have confirmed it, or have lost their
+leases. A write that has been offered to the nodes cannot be dropped, so the command waits until that has ended too. If the nodes are out of reach for 10 s it fails, and
+`--all` then waits for the writes of every client that has gone. A gateway that has lost its lease disconnects all its clients in the cell. An evicted client may connect again, as QEMU does. To keep it from writing, give the volume to another with `attach --force`.

@@ -102,3 +102,72 @@ Reading etcd's quota shakes hands with each member, and the endpoint remembers e
 after a good one, so a due certificate that only the new connection had met stayed in status. That task now looks again as soon as the member is due, whoever has found that.
 
 The first version of the missing gateway's warning said that guests wait, although an attachment may have a second gateway. That case is now a ticket of its own.
+
+## Finer rules of the warnings and metrics
+
+A **node** is ready once its inventory has been checked, while its disks work and a controller has welcomed it in
+the last 10 s. A **gateway** is ready while it has a lease, in any cell. A **controller** or **directory** is ready
+while it is active, or stands by and keeps up with its store.
+
+A member of etcd that hangs is named by status and an alert, but is not killed, since it may be compacting its file.
+
+| [Code](../docs/reference/codes.md) | How it is found |
+|---|---|
+| `standby_down`, `standby_unfit`, `standby_unreached` | Every 5 s, each node, gateway and directory process tries every controller that it has an address for, and tells the active one. A gateway tries the directory's processes too |
+| `etcd_member_down`, `etcd_nearly_full` | Each controller and directory process asks every member in its `--etcd` as often. A member that the flag leaves out is named too |
+| `gateway_missing`, `spare_gateway_missing`, `migration_gateway_missing` | A volume is attached at a gateway that has no lease. The second is given if another of the attachment's gateways has one, and the third if the other end of a migration has a client. With several cells, it must also have had clients when it fell silent or was stopped, since an idle gateway leaves a cell |
+| `disk_slow` | For 30 s, a disk's requests have taken five times the median of its tier, and at least 250 ms, or 15 ms on flash. From 0.9 s it is slow whatever the others take |
+| `node_late` | Gateways go around a node that answers later than the others |
+
+`volumes_slow` names the volumes that have missed the goal for ten seconds, and [what they wait for](../docs/guide/monitoring.md#slow-requests). The goal is that 99% of reads and 95% of writes take under 10 ms.
+It is given only while the whole cell misses that, or a gateway [holds a volume back](../docs/design/volumes.md#sharing-a-gateway). Capped volumes and large requests do not count.
+
+| Warning | Comes | Alert |
+|---|---|---|
+| `filling_up` | When the data's growth would fill the cell within six weeks. That takes four days of history. A day's trend is believed for a week ahead, and that of two hours for a day. One import is no trend | A ticket |
+
+The cell keeps its own record of growth, so a failover does not lose it. Gateways that still run tell a new leader of the writes that they have refused. A gateway logs a volume's refused writes once a minute, and
+`weir_gateway_refused_writes_total` counts them.
+
+The upper parts depend on how many copies new data will have, so there is a switch. A node that is lost or
+draining is an outline, filled with what has yet to be made again elsewhere. With many nodes the bars merge into one
+step for each size, fullest first, and those in trouble keep a mark.
+
+**The last hour** plots the p99 of reads and writes, and the data that lacks its redundancy, with a point for every 5 s. Each controller and directory keeps
+its own record in memory, standbys too, so a failover leaves only a gap and a restart loses only that process's. Use Prometheus for more.
+
+**Volumes** are listed busiest first, with their load and latency as in `weir top`, their attachment and their snapshots. Click a heading to sort, or search by
+volume, tenant, gateway or origin. `/?volume=NAME` opens the page with that search. Of more than 10,000 volumes, only the busiest are sent.
+
+| Names | From | Hold |
+|---|---|---|
+| `weir_ready`, `weir_process_info` | All | Readiness, role, name and release |
+| `weir_process_version` | All | The [version](../docs/guide/upgrading.md) that its release has |
+| `weir_cell_version`, `weir_cell_process_version` | Active controller | The version that is switched on, and the release and version of each node and gateway |
+| `weir_credential_left_seconds`, `weir_credential_due` | All, with TLS | For each certificate that the process depends on, the time left and whether it is [due for renewal](../docs/guide/security.md#renewing). The active controller adds those that are due at any other process, such as an API server |
+| `weir_node_*` | Nodes | Bytes written to each tier, flash hits and promotions, how busy the tiers are, and `spindle_busy_ratio` by cause, which status shows too |
+| `weir_gateway_*` | Gateways | Requests and bytes, `read_` and `write_duration_seconds`, cleaning, decoded reads, `threads` |
+| `weir_controller_active`, `weir_directory_active` | Those roles | 1 or 0 |
+| `weir_cell_warning` | The active controller | One series for each warning of status, with its `code`, and in `about` the process that it concerns |
+| `weir_cell_slow_volume` | The active controller | One series for each `volume` that status names as slow, with its `cause` |
+| `weir_directory_warning` | Directories | One series for each cell that the process cannot reach or use, with the `code`, and the cell in `about` |
+| `weir_cell_disk_*` | The active controller | Each disk's state, size, use, traffic, latency, and the errors that it has had since it was formatted |
+| `weir_cell_deleted_volumes`, `weir_cell_deleted_raw_bytes` | The active controller | The deleted volumes that can still be brought back, and the space that they take |
+| `weir_cell_*mirror*` | The active controller | [Mirrors](../docs/guide/mirrors.md), how many miss their RPO, and the longest lag |
+| `weir_cell_*backup*`, `weir_cell_shipments`, `weir_cell_movers`, `weir_mover_*` | The active controller, and movers | Schedules of [backups](../docs/guide/backups.md), how many are overdue, and what is being copied |
+| `weir_cell_snapshots`, `weir_cell_snapshot_*` | The active controller | How many there are, the raw space that they keep, and how much of it is held by one snapshot alone |
+| `weir_cell_credit_bytes` | The active controller | How much clients could write [without a controller](../docs/design/credit.md) |
+| `weir_cell_free_once_striped_bytes`, `weir_cell_converting_bytes`, `weir_cell_clear_bytes` | The active controller | About what will fit once cold data is striped, and the data that has yet to get a [new policy](../docs/guide/volumes.md#policies), or to be [encrypted](../docs/guide/security.md#encryption) |
+| `weir_cell_saved_bytes`, `weir_cell_unsorted_bytes` | The active controller | What compression saves, and the data of an earlier release that has yet to be sorted |
+| `weir_cell_*` | The active controller | Free, raw and degraded bytes, the redundancy bound, each node's state, and the sums of the counters and histograms above |
+
+A tenant's counters include reads of its snapshots, and do not fall when a volume is deleted. Its space leaves out deleted volumes. The figures are up to 4 s old.
+The counters begin again with each active controller, so sum their increases. A failover can lose one scrape's interval, and a gateway that stops loses its last second.
+What a new tenant does in its first half second may count for the volume's former one.
+
+HTTP has its own thread, which sleeps until somebody connects. It asks the role for its figures and its status at most twice a second,
+however many clients there are. A controller or directory also takes one status every 5 s, for the last hour, and lists the volumes every 2 s while a dashboard is open.
+A connection carries one request of at most 16 KiB,
+and lasts at most 10 s. There are at most 64, and one more pushes out the oldest.
+With 3,000 volumes, a scrape of the active controller has 3.7 MB and [takes about 25 ms](watching.md#what-it-costs). No data passes through that process.
+An idle node pays about 0.1 MiB for it, and 0.7 MiB once it is being scraped.
