@@ -80,3 +80,63 @@ The seeds themselves take another course with any new timer, so their passing sh
 
 Left as it is: reads that a node has queued are carried out, so clients that give up within a second can keep a spindle busy for nobody.
 And a request that waits for a page of the map does not look at its caller.
+
+## The rules in full
+
+An attachment tells Weir which connections belong to one client. When its write is refused, the owner holds a place for it: other writes of those bytes wait until it is back
+with its own, for 2 s at most. Under a cap that doubles each time it was too short, up to 16 s. So each gets its turn. `detach` returns once [the attachment can write no more](../docs/design/one-writer.md#attachments).
+It has the owner release the volume, so other clients may have to connect again.
+
+NBD's option for several connections (multi-conn) would let a client overwrite its own bytes over another connection. So it is advertised only for exports that are read-only.
+
+When the preferred path returns, the host is still writing through a standby, so the new path would be closed too. It therefore claims the volume before its handshake ends, and the standby is closed in its place.
+A migration's target must not do that, since its guest may still run on the source. Once it has been closed at a write, the source's writes wait for up to 2 s after it connects again.
+
+**A host without multipath** fails a write once its path has been closed six times. So when it connects again to a shared volume, the owner first holds the whole volume for it.
+Other writers wait until the host's old commands have ended, which it shows by asking for an event, and for 2 s at most.
+
+**A write that has waited for 25 s** may be sent back while it is still under way. It keeps its token, so to every other path it is a write that was given up. On its own path, no write begins until it has ended.
+
+The gateway then begins no more of that connection's writes, answers those that were accepted, waiting up to 1 s for them, and closes it.
+
+| Where the old write is when the later one is accepted | What stops it |
+|---|---|
+| On its way from the client, unread in a socket, or in a gateway that forwards it | The owner refuses it |
+| Accepted by the owner | Writes to the same bytes take turns in the order in which they were accepted, so it goes first |
+| In the log | It is ahead of anything later, and a takeover keeps that order |
+
+Where the owner does not know, it refuses. That costs a live client one new connection:
+
+- **After another gateway has become the owner.** What the last owner remembered is gone. It is kept when the volume moves between threads, or is granted to the same process again.
+- **After over 65,536 separate ranges have been written,** neighbours are joined to bound the memory. A connection that keeps to a region of its own loses nothing by that, if the region is far wider than the gaps between the writes beside it.
+
+Neither applies to an attachment that accepts late writes. But after `weir volume evict --all` the owner refuses every older connection, of such an attachment too.
+
+### When a forwarded write gets no answer
+
+The gateway that forwarded it cannot tell whether it was applied. So it sends it again, marked as a repeat, which an owner applies only if it undoes nothing. The client then notices only a pause.
+If the repeat is refused, its connection is closed, so that it decides for itself.
+
+**If the link broke and the owner lives,** the repeat carries the write sequence from before its first attempt. It is refused if any other write has touched its bytes since.
+Once it has been accepted, the owner refuses the first attempt, which may still be on its way. A connection's own writes of the same bytes are forwarded one after another, so they do not get in each other's way.
+
+**If the owner has died,** the next one refuses every older connection, unless its attachment accepts late writes. Such a repeat carries a position that the log had not passed when it was first sent.
+It is applied if each of its bytes has not been written since, or already is what the write would make it (`engine/volume/repeats.rs`). A checkpoint that has been taken since hides what was written, and so has it refused.
+
+### Waiting requests are cancelled
+
+A client that gives up sends everything again, so what it has left behind must leave the queues. Otherwise a queue would grow faster the slower it moved.
+A waiting request checks at least every 250 ms whether its client is still there, and a forwarding gateway cancels it at the owner. That only saves work, and safety does not rely on it.
+
+### Where it is decided
+
+| Decision | File |
+|---|---|
+| What a handshake does | `gateway/route/opening.rs` |
+| Which NVMe commands are sent back | `gateway/front/nvme/ledger.rs` |
+| Whether a write to a shared volume is accepted | `engine/volume/write_serializer.rs`, from `last_writers.rs` |
+| Who waits for whom to connect again | `engine/volume/held_places.rs` |
+| Which connection writes for an attachment | `decisions/records/writers.rs` |
+
+The simulator's random seeds excuse no late write, however late its hang-up is, except on an attachment that accepts them. Their clients sit behind slow links, and go back to older connections.
+[The scenarios](../crates/testing/sim/tests/scenarios/writers/late_writes.rs) have the cases that once landed.

@@ -97,3 +97,16 @@ So cleaning may well add to the tail, and only a quiet machine can tell whether 
 
 That run had the first rule for the pace. With three times the cleaner's time and its checkpoints, the rate was the same, and p99 was 197 ms. This cell runs at a crowding of about 0.7, so the pace may bind there at times, which we have not confirmed.
 We tried steeper curves, which are gentler at 0.7. With the fourth power the simulator's fast writer had two long waits again, and with the sixth its neighbour had one too. So the square stays.
+
+## The last room, and the nodes' tables
+
+A **checkpoint** writes the map's changed pages into the log, so that the next owner replays only what follows. The commit of it
+at the controller also deletes the extents of the log in which the map counts nothing live. If a count is found wrong, the gateway closes the
+volume and raises `broken_invariants`, and nothing is deleted by that map.
+
+All three need some space before they free any. So a cell keeps a reserve that clients cannot use, and grants the last of it to one
+volume at a time. If a log can get no extent for a minute, the clients that wait for it are refused.
+
+Each piece also takes an entry in its node's table, however short it is, and a volume seals an extent whenever it comes to rest. So a fourth
+dead extent makes a checkpoint due. While entries are scarce, a resting volume keeps only two short extents. The controller keeps three
+more entries for each volume that holds something, and refuses new blocks before it would lack them.

@@ -30,7 +30,7 @@ The first five end at `weir go-on`. The models of recorders, credit, log ends an
 A restart counts only until a leader has found that recorder up to date. So restarts in turn add up only while no controller leads.
 
 Nothing of the cell can go on beside a silent recorder. The history that only it has may have written to any volume, and a repair would ship under a ballot that outranks its copy.
-A node that is no recorder holds up only the logs that it has, and those get [spares](../docs/design/repair.md#open-extents) meanwhile.
+A node that is no recorder holds up only the logs that it has, and those get [spares](repair.md#open-extents) meanwhile.
 
 A blank recorder has been heard, so the new rule never waits for it. We first missed that a wiped node takes no calls until it may rejoin, which an erased store cannot allow.
 The seeds found that, and such a node now reports that it has read all its disks and they are blank. The older rule stays beneath it, and still stops a cell of three with one blank node, or of five with two.
@@ -98,3 +98,16 @@ About forty scenarios expected such service unaided. They now give the word in a
 - The second controller of `a_leader_that_is_left_with_one_of_three_recorders_...` is started by hand, and now gets the cell's setting too.
 - `a_controller_takes_no_call_that_is_meant_for_another_clusters` begins its cell first. The test of a controller's objection splits the advised names at commas, as the command does.
 - A seed draws either setting. With the default, it reads everything back after a destroying blackout twice: at the word, and again once the nodes are forgotten.
+
+## The rules in full
+
+A start is **cold** if the recorders that have restarted or are silent could be a whole quorum. No process that has kept running need then know of the last change, and any number of disks may have gone back.
+So the leader waits for every recorder's answer. One that answers blank has been heard. The holders of [a dead gateway's notes](../docs/design/credit.md#ending-a-credit) are waited for in the same way, and so are the copies of an open log if none of their nodes has kept running.
+
+`weir go-on --without NODE,...` is the operator's word that ends all three waits, and status gives it with the names. Unlike `weir node forget`, it gives up none of a node's data. It covers only the logs that exist when it is given.
+It refuses silent recorders that would make a quorum, since they could still be extending a lease. So do `weir metadata dismiss`, which ends only the wait for one recorder, and `weir metadata recover --without` while the store is whole.
+
+With `--after-blackout go-on`, only the rules of the last section hold, and a log with 3 copies goes on from two once the third's node is lost. Logs also do that until `weir upgrade finish` has switched version 11 on.
+
+Forgotten recorders may only be cut off. If they are a quorum, they can go on extending the lease of a gateway that is cut off with them. So a gateway that no leader has answered for an hour needs the agreement of every recorder, and the leader keeps a silent gateway's session for 65 minutes.
+The wait ends sooner when that gateway calls or is started again, or when an operator has made sure that it has stopped and names it in `weir go-on`. It has no time limit if every recorder has been forgotten, and is left out with `--after-blackout go-on`.

@@ -125,3 +125,53 @@ Each group went round the domains that the others used most. That repeats a few 
 A group of three now first goes round a pair that would take all groups so far. `some_credit_for_three_copies_outlasts_any_two_nodes_of_a_small_cell` tries every pair of 5, 6 and 7 nodes, and fails without that.
 
 It still does not where the group would strand free space, as one does that goes round the only two large nodes. That room [has been reported as free](bugs/credit-strands-space.md), and a wait is the lesser harm.
+
+## The rules in full
+
+- **Groups** of nodes in distinct failure domains, each with so much room. They go round each other's domains, so that some outlast any one failure, or with three copies any two. In a large cell nearly all do. They go round fewer where that would strand free space.
+- A range of piece identifiers, and with credentials a key.
+- **Holders**, which are the [recorders](../docs/design/recorders.md) that could take appends when the credit was given or revised. They have the same quorums as recorders.
+
+Half of the cell's spare room is shared among the gateways, by how many volumes each owns. Room is spare as far as the cell could do without it and not be nearly full.
+`weir status` shows how much of it could be used at once, and has that as `credit_bytes` in JSON. It leaves out a credit that its gateway has not taken yet, or whose lease the recorders would not extend, and groups with a node that is away or has restarted.
+It also names the `gateways_without_credit`, and the `migrating_volumes`, whose targets could not begin to write.
+
+Credit is not counted as used, so it changes neither the free space nor the placement of other extents. It is placed as if it were half as large again.
+Once it would no longer fit with a quarter more, the leader revises it. If it would not fit at all, the leader ends it, and other extents wait until that is done. So the headroom holds even if all of it is used.
+
+A cell gives no credit while it is nearly full, or while no failure domain is left beyond a volume's copies.
+
+Nothing is sealed meanwhile, so the extents stay open. A checkpoint is stored only if the gateway needs the memory, and is committed later. A snapshot that was under way waits, and is committed before it.
+If the gateway dies before that, the next owner replays all that was written during the outage.
+
+A credit must change when one of its nodes restarts or takes no more pieces, when the recorders or the failure domains change, when a volume needs more copies, when the gateway's share changes by much, and when it is the largest and another gateway has found no room.
+One that has no notes is changed in place, so the gateway can draw at every moment:
+
+1. The leader **offers** the next **edition** of the credit.
+2. The gateway keeps to the groups that both editions have, and would have each note saved by the holders of both. Then it accepts.
+3. The leader records the edition. Once that has been saved, the gateway forgets the one before.
+
+A revision takes two such steps. The edition in between has half of each old group and half of each new one, so it needs no more room. A gateway that has made a note accepts no more offers.
+
+After a raise of the failure domain, each renewal shows the groups that lie within one domain without room, and the gateway stops drawing on them at once. Status warns until no credit has such a group.
+
+The leader fences the notebooks, as a takeover fences a log, and turns their notes into ordinary open extents. It needs as many answers as to [validate a store](../docs/design/recorders.md#beginning-a-term), and after [a cold start](../docs/design/recorders.md#after-a-cold-start) all of them, unless the gateway is still running.
+**A session's lease has not run out until its credit has ended,** so its volumes cannot go to another gateway before. If too few holders answer, status names them.
+
+A credit also ends, and another is given, when it cannot be revised. One that has been used is kept until the store has been prompt for 2 s.
+The gateway has none [for a moment](../docs/reference/known-issues.md#without-controllers) then. After a blackout of the nodes, a leader must have run for 7 s before guests can do without it, since it first waits out the leases that the recorders have forgotten.
+
+If a gateway is lost together with the notebooks of a whole quorum, nobody can tell whether it had used its credit. That is more than any policy survives.
+Its volumes then give errors until `weir volume accept-loss`. So does a volume with a note that the leader must reject, which only a bug could cause.
+If the gateway is running, such a credit ends only after it has had 2 s to hand in its notes.
+
+A backup keeps its credits, and their notes are taken before any volume is granted. Its volumes need `weir volume accept-loss` anyway, so a holder is waited for only until it is suspect.
+
+| Decision | File |
+|---|---|
+| Notes, and when all have been taken | `wire/types/credit.rs` |
+| Editions | `wire/control/credit_revision.rs`, `gateway/discovery/revisions.rs` |
+| Who gets credit, and when it changes | `decisions/state/credit_review.rs` |
+| Taking notes, and ending a credit | `decisions/state/credit.rs`, `decisions/ownership/credits.rs` |
+| Its room | `decisions/space/credit.rs` |
+| Drawing on it | `engine/extents/credit.rs`, `engine/cell/wallet.rs`, `gateway/discovery/notes.rs` |

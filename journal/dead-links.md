@@ -72,3 +72,14 @@ rack, and cleaning is then what brings writes back.
 A seed keeps up to three dead links, one way or both, between any two roles or between a controller and its store. They
 outlast the storm, so the checks of liveness, of the bound and of free space run through them. No two share a machine, and only
 one has a controller at an end, so that a way around always exists. Before repair could go around them, 5 of the first 200 seeds missed the bound.
+
+## The rules in short
+
+When a connection has been silent for 0.3 s although its server answers by another path, it moves to that path. Controllers relay for
+one another's callers. Nodes relay between gateways, from a gateway or the leader to a node, and for repair. A relay only copies bytes, so
+TLS runs from end to end. The connection moves back within seconds once the link works again, and status names those who use a relay.
+A cell with one controller has no relay for the calls to it.
+
+Every node greets every controller, so each controller knows how many nodes reach it. A standby takes over if more nodes reach it than reach the leader,
+or if it is ahead by a third of the nodes in those that need no relay. [The journal](dead-links.md) has the reasons.
+Every connection between roles begins by exchanging 10 KiB, and repeats that every 5 s while it is in use. So a link that [drops large packets](bugs/wrong-mtu.md) counts as dead.

@@ -126,3 +126,57 @@ of the longest stalls, of up to 26 s, were laid against the faults. Recoveries t
 A gateway that dies during the 250 ms for which its claim is held can still be granted the volume, which costs a lease.
 
 One false alarm turned up too. A takeover that had to wait fenced its empty extents again after they had been deleted, found no witness, and had status advise `weir node forget`.
+
+## Every failure and time-out
+
+| Failure | What happens |
+|---|---|
+| The leader crashes | A standby takes over at its next ping. It pings every 0.1 s |
+| The leader freezes, or nobody can reach it | A standby takes over after 1.2 s |
+| The leader's link drops large packets, as with a wrong MTU | A standby takes over within about 11 s |
+| A node's or a gateway's link drops large packets | It counts as cut off within about 10 s. The node is rebuilt, and the gateway loses its volumes |
+| The leader is starved, and keeps stalling for 0.4 s or more | A standby that does not stall takes over once that adds up to 3 s in 6. One that has led in the last five minutes does not, since it may be the work that is too much |
+| Every controller is starved | The leader stays, and callers give it twice the time |
+| The leader loses the store, but not its peers | It stops answering after 1 s, and a standby takes over after 2.5 s |
+| The store is slow, or loses requests | Commits and renewals overlap, and are [repeated until answered](slow-store.md#keeping-commits-coming). The recorders extend the leases whose renewals are late |
+| A new leader fails before it has answered a ping | Up to 5 s, since it may only be loading |
+| Controllers cannot reach each other | Nothing, so long as gateways reach the leader. In a cell without gateways, controllers that equally many nodes reach take turns to lead, ever more slowly |
+| A new leader has heard from too few nodes | It serves no volume and takes no command but `weir go-on` and `weir node forget` until more are heard or given up, since only they can tell of a [rollback](../docs/design/control-plane.md#detecting-a-rollback) |
+| Too few recorders can [save a change](../docs/design/recorders.md#saving-a-change) | No command is confirmed, except that nodes can be forgotten. Writes wait until the others are back or forgotten. Once those are lost, writes get ENOSPC, but a connection's first may go on waiting |
+| Several nodes are away or have just restarted when a leader takes over, or the store has been restored | No volume changes gateways for 6.4 s: the [grace period](../docs/design/recorders.md#running-ahead) must pass. Attached volumes carry on, once the store is validated |
+| A gateway or node cannot reach the leader | It goes [through a standby](../docs/design/control-plane.md#dead-links) within a second, and status warns |
+| More nodes reach a standby than the leader | The standby takes over after about 3 s |
+| The leader's clock is outside its certificates' validity | It accepts no new connection, so nodes stop reaching it within 4 s, and a standby takes over |
+| No controller reaches most nodes | The leader stays, and has nothing cleaned for lack of room. Writes wait. Reads go on while it reaches [enough recorders](../docs/design/recorders.md#running-ahead) |
+| etcd takes 1 s for each commit | A write that needs a new extent waits for one commit. A connection's first write waits for two. Reads do not wait |
+| Every controller is down | Connected clients [go on](../docs/design/control-plane.md#without-a-controller), since the recorders extend the leases. After an hour that takes all of them. Writes wait once the [credit](../docs/design/credit.md) is used up, and nothing connects |
+| An API server fails | Nothing is lost. The caller [repeats its request](../docs/guide/api.md#errors-and-repeats) at another |
+| An etcd member dies or freezes | Commits move to another within 0.3 s, or wait for one election |
+| etcd has no majority | Commits wait. [Connected clients go on](../docs/design/control-plane.md#without-a-controller). The leader resigns after 15 s, and one is elected when etcd returns |
+| The store is empty, rolled back or restored | The leader [recovers it from the recorders](../docs/design/recorders.md#recovering-a-store), and writes wait meanwhile. If one of those is silent, that takes `weir go-on` |
+| A value in the store is missing or corrupt | Whoever reads it names it in the log, and does not lead. Erase the store, and it is recovered |
+
+| Who waits | For | How long | And then |
+|---|---|---|---|
+| Gateway | A read from a node | 30 ms | It probes the node. One that is heard from is waited for, unless it is slow while all others are prompt |
+| Gateway | Any sign of life from a probed node, while others answer | 55 ms, and longer where nodes keep pausing | Reads and logs go around it until it answers |
+| Gateway | A node whose answers keep coming 4 ms or more after those of others | 1 s | The node is late. Reads and logs go around it for 5 s after that has ended, and up to 5 min after relapses |
+| Gateway | The last copy of a busy log's append | 2 ms after the others, and longer if copies often trail | It seals the extent, and appends to other nodes |
+| Gateway | An append to a node that is behind but working | 0.7 s | The same |
+| Gateway | A renewal of its lease | Half of the lease, which is 2 or 6 s | It asks the recorders, and stops answering if the lease runs out |
+| Gateway | Progress in a recovery, when another gateway wants the volume | 3 s | It hands the volume over |
+| Gateway | A client's handshake | 60 s | It closes the connection |
+| Any role | An answer on a connection | 0.3 s | It moves the connection to a relay, if one gets through |
+| Any role | One of a name's addresses | 0.25 s | It tries the next one too, and later begins with the one that answered |
+| Any role | TCP's acknowledgement of data, or of a probe on an idle connection | 90 s | It closes the connection, so a client whose machine has died holds nothing. A client that is only paused keeps its connection. If its machine dies meanwhile, that is noticed within 7 minutes |
+| Any role | A controller's answer | 1.5 s | It asks another controller |
+| Leader | A node's heartbeat, which comes every 0.4 s | 1.5 s | The node is suspect |
+| Leader | An answer from a node whose heartbeats arrive | Up to half a minute | The node is suspect |
+| Leader | A suspect node | `rebuild_after`, by default 10 min | The node is lost |
+| Leader | A gateway's renewal | 6.4 s, or 2.4 s if it has a short lease and a client is waiting | Its volumes can be granted to others, once the recorders have recalled its lease |
+| Leader | The renewal of a gateway whose successor has proved it dead | 0.55 s, unless its connection has closed | Its session ends |
+| Leader | Room for a write, while cleaning or encoding makes no progress | 3 to 60 s | Writes are refused |
+| Leader | The store | 1 s, and 15 s | It stops answering, and then resigns |
+| New leader | Nodes to validate its store | No limit | |
+| New leader | Nodes to rule out a lease that its store has forgotten | 6.4 s | The grace period ends |
+| Standby | The leader's answer to a ping | 1.2 s | It takes over |

@@ -27,3 +27,11 @@ Nodes count their cached slots by the piece, and send 256 pieces with each heart
 | Nodes that had stood in for a dead one kept their marks for an hour | The owner remembers whom it has asked, and releases them |
 | A conversion to copies carried the mark to all three | Only the first gets it |
 | A cache that was replaced read its saved index, and so brought back a `never` volume | The index is saved after slots are forgotten too |
+
+## The rules in short
+
+A volume of class `never` sends no hints, so nothing of it is cached. The slots of an `always` volume are marked as **kept**: they evict any others, and nothing evicts them.
+
+Its owner goes round its map at least every 15 minutes, and asks the nodes to keep what is live. A mark that is not renewed lapses within an hour. When a node
+goes away, or anything is found missing, the owner hurries round and has the missing slots fetched. Only the first copy is kept, and not the nearest, so that the volume is spread over all flash. So until then a lost node's part
+is decoded from spindles. The controller gives such a volume an owner even while it has no client.

@@ -71,3 +71,21 @@ small as large destages allow.
 
 A full index of 2.4 TB takes 682 MiB. The rest of a 48 TB node, three seconds after a restart with its journal at its fullest, takes 104 to 126 MiB, where it took 80 before it had a write buffer.
 **Together that is 16.4 to 16.8 MiB for each TB, and the budget is 16.** The two were measured apart, by the examples `full_cache` and `true_size`. A smaller index would leave flash unused.
+
+## The layout in short
+
+Each flash device has a cache of its own, in the region that the journal leaves. A piece is cached on one of them, chosen by
+a hash that is weighted by their sizes.
+
+    | pages of the saved index | slots of 4,112 bytes, packed end to end |
+
+A hit is one read of the sectors that cover its slots. A write covers whole pages, so it first reads any parts of its first
+and last page that belong to other slots. Nothing is synced. Instead, each slot's checksum is XORed with a hash of the
+device, the piece and the slot's index, so a stale or torn slot fails its checksum and is read from the spindle.
+
+The index takes 8 bytes for each run of up to 8 slots, and a bit for each slot. Its memory is limited to under 15 MiB for
+each TB of a node with 5% flash. **On a large device, short runs reach that limit before they fill the flash.** Of 2.4 TB,
+single slots can fill only 300 GB.
+
+The node saves the index continuously, at up to 2 MiB/s, in pages with checksums (`crates/logic/cache/src/saved.rs`). After
+a restart it serves at once and reads the index back meanwhile. It admits nothing new until that is done.

@@ -115,3 +115,50 @@ We have not tried flatter loads on a cluster. At that commit the four traces gav
 
 One wrong guess showed late. Large writes are not probed, so after a fill nothing showed them to be useless, and misses that were out of favour could not replace them. A flat load
 then went on promoting long after it should have settled: 9% of the bytes that it read, against 1.7% before. A miss may now always replace slots that were never read, and it is 1.7% again.
+
+## The rules in full
+
+Anything that is offered may take free space. Once the cache is full, new data must evict a **victim**, which is drawn
+from the coldest 3% of the cache. Whether it may depends on where it comes from:
+
+| Source | What is cached | When it may evict |
+|---|---|---|
+| A read that misses | Its granule | While misses are favoured (see below). Otherwise only if the victim was never read, or is less than half as hot |
+| Prefetching | Up to 512 KiB of neighbouring blocks, if the volume tends to read them soon afterwards | While prefetched slots are favoured |
+| A write of a block that nobody has read | The block, when it leaves the journal | While writes are favoured, if the request is under 256 KiB and the victim is no hotter than one recent read |
+| A hot block that is rewritten, flushed, merged or repaired | The block | If it is hotter than the victim |
+| A hot block of a node that is away | Its granule | If it is about twice as hot as the victim, since it takes several seeks |
+| A sequential reader | Nothing, once read-ahead has begun | |
+
+No fixed rule suits every load, so each node measures. It watches a sample of the slots from each of the first three
+sources, whether or not it admitted them, and a sample of its coldest slots. A source is **favoured** until its slots
+prove to be read less than 1.25 times as often as the coldest ones. Slots from a source that is not favoured may still
+replace older slots that were never read.
+
+A node keeps the heat of everything that it caches, and that survives a restart of any process. A gateway counts the
+reads of its four million most read granules. It sends the counts with reads and writes as hints, and uses them to get a
+dead node's hot blocks cached elsewhere.
+
+When a gateway overwrites a block, it tells the node that had the old version. That node frees the cache space, and
+answers with the block's heat. If the gateway did not know that the block was hot, it now asks for the new version to be
+cached. So a VM that migrates to another gateway keeps its cache, unless another copy is nearer to that gateway.
+Flushes, merges and repair likewise ask the nodes for the heat of what they move. A hot block's page of its extent's index
+is kept on flash too. An overwrite leaves a slot there if other compressed blocks share it.
+
+### Templates
+
+A template is a snapshot with many clones. What one clone reads only once may be read by hundreds, so a gateway counts
+reads under the volume that *created* the extent. For extents that a clone has inherited:
+
+- Sequential reads are promoted like any others, up to 1 GiB an hour for each clone. So are the pages of the block map.
+- Clones on one gateway thread share a read of the same slots, and a read of more than 32 KiB is not hedged.
+- An overwrite leaves the old version on flash, for the other clones.
+- All gateways read the same copy, and not the nearest.
+
+### Trying the policy
+
+These run the real cache code on synthetic loads or a trace, at the size of a 48 TB node, and in a cell that loses a node:
+
+    cargo run --release -p weir-cache --example model -- --textbook main-job flat loop drift path/to/trace.xz
+    cargo run --release -p weir-cache --example full_cache -- --skew 0.99
+    cargo run --release -p weir-sim --example flash_at_peak

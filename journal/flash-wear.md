@@ -59,3 +59,13 @@ A database on a node that is busy with others does wait. That is the price of th
 | The next frame as the receipt | It saves a page for each commit, but [damage in one place could then hide a loss](one-durable-step.md), and a write would wait for two commits |
 | Long writes past the journal | The scenario's longest is 64 KiB, which would wait for two seeks, and the limit on latency is 20 ms. Streams of 1 MiB still cost 3.4 |
 | Separate segments for moved slots | A change of format. A journal of true size is so large that slots leave it by age, before any compaction |
+
+## The rules in full
+
+- A node that gets over 1,000 appends a second, not counting those of its busiest volume, gathers them for up to 3 ms so that they share a commit.
+  It stops waiting once it has 64 slots, or appends of a third of its active volumes.
+- Blocks that are cached only because they were written must be paid for by reads, at eight for each block that is read.
+- While the journal needs compaction, spindles spend about a sixth of their time on destaging early. If compaction gets costly and pieces are long, the journal is kept a third full.
+- If misses are hardly slower than hits, as when the slow devices are SSDs, a node promotes only about 1 MB/s. The test
+  is whether the mean miss takes less than twice the mean hit plus 250 µs, where a hit counts as at most 2 ms.
+- Appends of 256 KiB or more bring at most 32 MB/s into a node's cache.

@@ -44,3 +44,9 @@ One gateway with 48 volumes at 3,000 op/s, half of them writes, on throttled nod
 | Killed, for `qemu-io` | 6.5 s | 1.03 to 1.06 s |
 
 We had assumed that an orderly restart never waits for the lease. In one of the two trials before, it did. The proof of death covers that case too.
+
+## The pauses of a restart
+
+A gateway that is started again on the same machine does not wait for its old lease, if it has a lock file, as the unit and local clusters give it.
+Getting the lock proves that its predecessor is dead. Its guests pause for about 0.1 s in an orderly restart if its socket stays open, and for up to 1.6 s if not. After a crash they pause for as long as it takes to start and to recover their logs.
+It refuses to start while a predecessor is merely frozen. Do not clone a running gateway's machine together with its memory. See [the journal](gateway-restarts.md).

@@ -60,3 +60,25 @@ That is the best case: the volume rests for a minute before the scan, in an empt
   Reading further ahead [cannot replace it](one-stream.md), since the window would have to grow with the volume.
 
 One stream's writes are in [their own entry](one-stream.md#one-stream-of-writes).
+
+## The supporting crates, and what each role keeps
+
+| Role | What it keeps durably | What it rebuilds after a restart |
+|---|---|---|
+| Controller | In the [store](../docs/design/metadata-store.md): nodes, sessions, extents and volumes. On its own disk: which store it has led | Which pieces are good, the space map and the jobs |
+| Node | Pieces, its disks' identity, the newest metadata versions that it has seen, and most of its cache | Nothing, since a restart closes every open piece |
+| Gateway | Nothing | Block maps, from each volume's checkpoint and the log after it |
+| Directory | The cell of each name, each cell's store, and the quotas | How much room each cell has |
+
+| Group | Crates |
+|---|---|
+| `logic`, with no I/O | `core` has identifiers, slots, layouts and the versioned encoding. `placement` says where pieces go and how much fits. `erasure` codes stripes, and `cache` says what is kept on flash |
+| `platform` | `host` declares the clock, randomness, tasks, network and disks, and `linux` provides them. `device` schedules a node's disks. `metastore` elects a leader and logs its changes, on etcd or a file from `stores`. `buckets` reaches S3 or a folder. `observe` serves metrics from a thread of its own |
+| `protocols` | `nbd` and `nvme` have both ends of their protocols. `tls` has the certificate authority and secures streams |
+| `roles` | `admin` has the operator's commands as a library, and `api` serves them over HTTP |
+| `testing` | `world` simulates the host from a seed, and `sim` runs whole clusters in it against each [promise](../docs/reference/promises.md). `model` checks protocols exhaustively. `samples` holds formats to those of each version, and `bench` makes [checked load](../docs/reference/bench.md) |
+
+- A crate imports only crates on lower [floors](../crates/testing/imports/src/floors.rs). No role imports another, or a part of another.
+- No module at the top of a crate imports itself by way of others. Where a crate's first comment has a table of folders, each
+  imports only those below it.
+- Each crate's first lines say what it may touch.

@@ -122,3 +122,28 @@ What fits as it is: the roll, the roster in each call, the recall, the drop of t
 - **Notes are durable,** so they need room beside the copy, and a signature that a node cannot forge.
 - **Extent numbers are the gateway's,** so an `Open` that commits late and a note must not share one. The late one is sealed empty, as a withheld extent is now.
 - **Credit hides free room,** and must be recalled before a write is refused.
+
+## The rules in full
+
+A gateway holds one lease in each cell, for all the volumes that it owns there. It renews the lease every 0.4 s, and checks it before it answers a read.
+Writes need no clock, because the next owner fences the nodes. It also forwards only under that lease, and serves each client only under the session in which the
+client's volume was looked up. So the end of a session is the end of all its clients, which [evictions](../docs/design/one-writer.md#attachments) rely on.
+
+A grant lists up to 8,192 extents, and the gateway asks for the rest in pages of that size.
+
+A change of leader does not start a dead gateway's lease again. Once a gateway has been silent for 1 s, the leader records what is left of its lease four times
+a second, and the next leader carries on from there. [The journal](failover.md) has the measurements.
+
+The leader gives the [recorders](../docs/design/recorders.md) a **roll** of the sessions. A gateway whose lease is half over asks them to extend it, and has a lease once a quorum has agreed.
+So connected clients go on reading for as long as the controllers or their store are away. After an hour the gateway needs [every recorder's agreement](../docs/design/recorders.md#a-quorum-that-is-forgotten). While renewals are answered, no gateway calls a recorder for this.
+
+A gateway's silence therefore tells the leader nothing. Before it ends a session for any reason but a proven death, it **recalls** the lease. It has so many recorders strike the session off that the others are no quorum, and waits out what those have given.
+It begins that after 4 s of silence, or after 2 s if a client is waiting, and only while its own store answers. A change of recorders recalls every lease of the old ones in the same way, but only once the new ones have a roll and the gateways have heard of them.
+
+| Meanwhile | |
+|---|---|
+| Reads of connected clients | They go on, also if as many recorders fail as [their quorum](../docs/design/recorders.md#saving-a-change) allows. A gateway whose clients rest claims their volume after 2 s if it knows no owner, and asks every 15 s whether one elsewhere has changed |
+| A resting connection's write | It goes on, since its gateway has [claimed ahead](../docs/design/one-writer.md#how-weir-knows), and newer connections [give way](../docs/design/one-writer.md#how-weir-knows). It waits if the connection is only seconds old, if it is that of a migration which has not been completed, or if another connection has kept it from claiming ahead |
+| Data that was moved just before | Its reads go on, since the old pieces are kept until each gateway with a lease has heard. They may wait if the cell is short of room, or a failover has come between. News is lost with its leader, so gateways fetch all their layouts again from each new one |
+
+Recorders extend nothing once a leader has [run ahead](../docs/design/recorders.md#running-ahead) of them, or has met [an objection](../docs/design/control-plane.md#detecting-a-rollback) that no copy explains. [The journal](leases-on-nodes.md) has the options and the model.

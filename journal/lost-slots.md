@@ -110,3 +110,54 @@ An extent that has its full 1 GiB cannot take repeats. A snapshot's summary ends
 Both copies lie in one extent. In a stripe, one lost row can take both if they are a whole number of units apart. That needs a short last row, or a summary of over 1 MiB.
 
 If the only other copy has rotted, a read gets EIO while a node is lost, where it used to wait. The random seeds [count that absence as a failure](simulator.md).
+
+## The rules in full
+
+A slot is **damaged** if it fails its checksum, or lies on a sector that keeps giving read errors while the rest of its disk answers. Whoever meets it, its node has the piece rebuilt.
+A disk that answers no read has failed, and its slots are only away.
+
+| What is lost | What it costs |
+|---|---|
+| A slot of garbage | Nothing |
+| A slot with a block | That block, in each volume and snapshot that has it |
+| A slot of a stripe | Also the slots that the missing pieces had at the same place, since it was needed to rebuild them |
+| A page of the map | The 1 MiB under a leaf, or the 256 MiB under an index page, even where nothing was written. One slot can hold many pages |
+| More whole pieces than the policy survives | The blocks on those pieces. The extent stays degraded, and counts in `unrepairable_bytes`. No drain, restart or other background work waits for its repair |
+| A slot of a checkpoint's summary, or of a squeezed extent's bitmap | Nothing, since both are stored twice. If both copies are lost, or older data has yet to be [refitted](../docs/design/repair.md#refitting-older-data), it costs the volume or the extent |
+| A write after the last checkpoint | The volume [is not served](../docs/design/repair.md#when-the-end-of-a-log-is-lost) |
+
+A read of a lost block gives EIO until the block is overwritten or trimmed. It may be overwritten sector by sector, as long as the written parts of unfinished blocks fit in a checkpoint: that is up to 8 MiB. The warning `blocks_lost` names the volume or snapshot, and its first 16 ranges.
+A gateway must read the map to find those, and until one has, the warning is `blocks_may_be_lost`.
+
+The warning also names the nodes whose disks could bring the blocks back. The extent's old pieces are kept for that, and the blocks return by themselves with such a node.
+A drain moves those pieces, and drops a damaged one once the others have proved sound. It waits if too few are sound and alive for that, or if every node that stays has one of them already.
+It then drops them all once each absent piece's node has been given `weir node rejoin --lose-data`, which a running node takes too. That flag on one disk is not enough, since the piece may be on another that the node has had.
+Meanwhile the extent is not cleaned, and a clone that needs those blocks is not done flattening. To end that, overwrite or trim them, or run `weir node forget --lose-data`.
+
+A bad sector may recover. So the old pieces are read again after a minute, then at intervals that grow to a day, and with each scrub.
+Whatever would drop one, be it a drain or the end of all other hope, first waits for `rebuild_after` and has it read once more.
+That waits for as long as the extent is degraded, the cell lacks room or the piece's node is away, and `blocks_lost` says so. `weir node rejoin --lose-data` drops the old pieces of a running node unread, and `weir node forget --lose-data` those of a dead one.
+
+In a signed extent, the old pieces stay until a gateway has verified the new ones. A slot that has come back without its signature still counts as lost, and is looked for again in the other old pieces.
+It may be false, or release 0.3.0 may have signed its extent without it. If you trust the nodes that have returned, `weir volume sign-returned NAME` has it signed.
+
+| What the new owner finds | What happens |
+|---|---|
+| A copy's node, or its disk, is away, and all the other nodes have restarted | The volume waits, and status names the node. With two intact copies it goes on `rebuild_after` after their return. `weir node forget` and `weir disk remove` end the wait at once |
+| A slot that no copy can supply, and that an intact copy never had | It was never acknowledged. The log ends there, once any node that is away has been so for `rebuild_after` |
+| The only copy that has the end fails before that has been read | The end is decided again without it, as in the first row |
+| No intact copy, or any other slot after the checkpoint that no piece can supply | The volume is not served, and status says that it has lost writes, or may have. Nothing is deleted. It goes on by itself if the disks return |
+| As many nodes as the volume has copies came back empty while no controller was leading | Nothing is granted, since [they cannot validate the store](../docs/design/recorders.md#beginning-a-term). Mount their disks, or forget one of them first |
+
+One loss can go unnoticed beyond the tolerance. A copy looks intact if its disks have gone back to a state that they really
+had. If every other copy has failed too, the log is ended there.
+
+Releases before 0.3.0 stored a checkpoint's summary and a squeezed extent's bitmap only once. Gateways **refit** each extent that holds such a summary or bitmap: they rewrite it with the second one at its end.
+That is about one extent for each snapshot and each idle volume, and every squeezed extent. The same rewrite adds [signatures](../docs/guide/security.md#data-without-signatures) where they are lacking.
+No map changes, and no volume has to be open. Such an extent is **fragile**, and status warns with `fragile_data`. Gateways rewrite it before other refits, one each at a time, even if the cell is short of room.
+Once the upgrade is finished it counts in `degraded_bytes`, unless it has lost slots already. The bound then allows 60 s for each extent and 4.4 ms for each slot, shared among the gateways, and there is none while no gateway runs.
+
+A stripe can also put every instance of a summary into one row, where one bad sector beyond the policy would take them all. No job builds such a stripe. A refit encodes that extent instead, and adds more repeats than two rows can hold.
+From version 11 on, repeats may follow the end of a full extent. An extent is kept as copies if it has had repeats before, or if it is squeezed and so short that its bitmaps would share a row. The stripes of earlier releases are refitted by the same rules.
+
+An extent cannot grow beyond 1 GiB, so the warning stays for a lone summary that lies in a full one. That ends with the volume's next checkpoint, or when the snapshot is deleted.

@@ -68,3 +68,12 @@ A restore leaps to the wall clock, because a fixed leap would put a second resto
 Each of these was planted, and caught in the simulated world: no read-back after an unknown outcome; a confirmation
 that joins a round already under way; unconditional swaps; no check of an entry's predecessor; the parts of an
 unfinished batch left in place; trimming one entry too many.
+
+## The flags of etcd
+
+| Flag | Why |
+|---|---|
+| `--heartbeat-interval=50 --election-timeout=1200` | Commits wait for an election when etcd's leader fails. But a member answers nothing while it syncs, so with a shorter timeout, disks that take a second leave etcd with no leader at all |
+| `--pre-vote=true` | A member that comes back does not force an election |
+| `--snapshot-count=10000` | etcd holds this many requests in memory, and some of Weir's are 255 KiB |
+| `--quota-backend-bytes=4294967296` | Room for a full cell, with slack |

@@ -65,3 +65,52 @@ A gateway lists a client from before its lookup, and the controller notes the lo
 With several cells, our first design had each cell check and delete by itself. The simulator's seeds at once found calls that had deleted only some of their volumes.
 So it is a commit in two phases: each cell marks its volumes, and the directory records the deletion or has the marks taken off. The seeds then found a mark
 that had arrived after the directory gave up, and stayed. A mark now needs the permit of a volume list, as every other change does.
+
+## The rules in full
+
+Before the handshake of a connection that may write ends, its gateway tells the volume's owner. The writer there must then claim again before its next write.
+So if the writer writes after that handshake, the new connection is refused. If it does not, the new connection may take over, even if the owner has died meanwhile.
+
+That costs the writer one call to the controller for each connection that is opened. A connection that ends without a write withdraws its opening, which spares the writer that call.
+An owner that the new connection's gateway cannot call is asked to hand over, unless that gateway reaches no node either. If the owner is dead, the handshake waits for its lease, as the first request would have.
+After 15 s it ends regardless, and the connection can read, but is closed at its first write.
+
+### Claiming ahead
+
+A write may find no controller. So a gateway asks for the claim of a connection that has rested for 2 s, if that is its last writer or its only candidate.
+The controller asks the volume's gateways for their clients, and makes the claim only if it ends no attachment and shuts out no connection that could still write. Unless the volume is shared, an NVMe host's own other paths do not count, since they are closed at their first write anyway.
+
+### Giving way
+
+If no controller answers, the writer cannot claim again. So the gateway of each newer connection that has sent no write asks the owner whether the writer is waiting. If it is, that connection **gives way**: it will be disconnected at its first write, just as after the claim, and its opening is withdrawn.
+A connection to a shared volume does not give way, nor does one whose attachment accepts late writes.
+
+**An attachment that has ended never writes again,** and its URI is refused. Its NVMe host may be let in to see that the disk has gone. A command that ends one returns only once
+that is certain: the volume's gateway has released the volume, or its lease has run out, which takes up to 7 s. With credentials or NVMe, it waits in the same way
+until each of the attachment's gateways has disconnected its host, and so does the first write of a migration's target. A gateway sends a client's write to the nodes only while its lease holds.
+The network may still hold such a write. So if the gateway has left extents open, the controller fences all of their copies, and the command waits for that. While one of those nodes is silent,
+it waits until another gateway has sealed the log. An eviction and a change of tenant end with the same fence. A deletion begins with it, unless it is a purge,
+and waits for no node that has been forgotten. If the command is interrupted, the controller finishes ending the attachment by itself. Going on from a backup of the metadata, [without the nodes' copies](../docs/design/metadata-store.md#when-too-many-copies-are-gone), ends every
+attachment, since the backup cannot know which have ended since.
+
+An eviction ends the session of every gateway that has lost its lease, so **all clients that such a gateway has in the cell are disconnected** when it returns.
+A growth does the same to the gateways that were serving the volume and have lost their leases, so that none returns with the old size.
+
+- An abort is refused unless an older attachment has a client. It must name its migration, so that a repeat ends no other.
+- A completion is refused unless the target has a client. A connection that was open when the source last wrote must still connect again at its first write, since it may be left from a try that failed.
+- A completion means the latest migration, unless you name another with `--attachment URI`.
+- A volume keeps 32 pending migrations. One more ends the oldest that has no client, and is refused while no attachment has one, or if that one's client has gone [without a goodbye](../docs/design/uses.md).
+
+### Where it is decided
+
+| Decision | File |
+|---|---|
+| Who may write | `decisions/records/writers.rs`, which does no I/O. Its state is in the volume's record |
+| Telling the writer of a new connection | `gateway/route/opening.rs` |
+| Claiming ahead | `gateway/route/readiness.rs`, `decisions/ownership/claims_ahead.rs` |
+| Giving way | `gateway/route/giving_way.rs` |
+| Which NVMe host an attachment belongs to | `wire/types/nvme_hosts.rs`, which `gateway/front/nvme/binding.rs` has the leader apply |
+| Where a migrating guest is seen | `wire/types/migration.rs` |
+| Fencing a right that has ended | `decisions/ownership/fences.rs` |
+| Disconnecting everybody before a forced deletion | `decisions/ownership/vacating.rs` |
+| Dropping the writes of the previous writer | `gateway/route/permit.rs` |

@@ -107,3 +107,88 @@ What is left takes an erased store, an erased controller, blank nodes in three d
 - **The two waits** are the other side of the same arithmetic, and are limits too.
 
 `recover --without` went on waiting if the store had no roster, since witnesses are not copies. It now says to forget the nodes. Commands about a node no longer deny it while the store is not trusted.
+
+## The rules in full
+
+In a cell of fewer than three domains, each node counts as one. With one or two nodes, all must save.
+
+A recorder keeps its copy [in a room of its own](../docs/reference/formats/node.md), on flash if it has any. Nodes with under 2 GiB of flash are chosen only if no larger one is at hand. Once a copy has doubled, the leader writes a short one beside it, for one recorder at a time.
+
+The leader counts that room, which is a node's flash or a 64th of a spindle, whichever is more. From a quarter of it on, the copy is shortened more often. From a third on, new volumes, snapshots and clones
+are refused with `no_space`, after the warning `metadata_filling`. If the data's own records go on to fill the largest room, new blocks are refused too. The rest is left to overwrites and deletions.
+
+A recorder whose copy is blank or damaged vouches for nothing. One that has restarted may have a disk that went back, so the leader then needs the promises of one more domain,
+or of two more if there are seven. After a blackout it also waits while the recorders that vouch for nothing lie in as many domains as any volume has copies.
+
+A leader does all this again after 3 s without a commit, or when a recorder has promised a higher ballot.
+
+If the best copy has something that the store lacks, the leader fetches it. The copy says who the recorders were, and the leader waits for all of those, or for an operator's word on the silent ones. Those that answer may have been given up by a leader that went on without them.
+It writes the copy beside the store's state, and replaces that in one transaction. A new term then begins, with the same volumes, sessions and attachments as before.
+Status shows the progress meanwhile, and names the nodes that are waited for.
+
+One function decides between the store, a backup and the copy (`decisions/verdict`). A node whose copy cannot be fetched or verified has not said that it has none.
+
+- Another leader has called the recorders within the last 5 s. So a controller that has been given the wrong store does no harm while the right one leads. If the right one is away for longer, or has been without its store for 8 s, the
+  cell moves to the other store with all that it has, and the former leader waits.
+
+### The first recorders
+
+A new cell has no recorders, so it saves nothing, confirms no command and finds no volume. Only its directory gets answers from a cell that has no nodes at all. As its nodes join, the leader gives the first recorders their copies, and then names them in the store. That takes under a second.
+
+A store that names no recorders cannot say who has copies. It is validated only once every node that it names has called, has shown what it has, and has promised the ballot. `weir node forget` gives up a node that never will.
+
+A recorder is replaced when it has been silent or behind for 10 s, and before its node is drained or put in maintenance. If no other node can take its place, a silent one stays until it is lost.
+The recorders never shrink to fewer than three domains unless nodes are forgotten.
+
+A new recorder first gets a whole copy, and status names a node that keeps failing to take one. The leader then records both sets, and has each change saved by a quorum of both. Once that record is saved, it drops the old set.
+So a quorum of the old set can always tell that there is a newer one. A change down to fewer than five domains is called off if nodes return before it has ended.
+
+If only one of the sets can save any more, the leader that has saved the record of both goes on with that set.
+
+Until then, and after a failover, the cell survives only the failures that both sets do. So status goes on showing a node as `suspect` while it is lost and still a recorder, and while it is back
+and needed to bring the recorders up to five domains. That usually takes a second at most, and up to 7 s if most recorders have only just started.
+Meanwhile the data of a node that is back counts as degraded, unless the node came empty, as a new or replaced one does.
+
+| What | Why it may |
+|---|---|
+| Status, the list of extents, and the progress of a recovery | They show an operator why nothing is saved. A drain is confirmed by a status that does wait |
+| `node forget`, `node rejoin` and `metadata dismiss` | They end the wait for nodes. The first two fail with `unconfirmed` until they are saved, and a lost dismissal only stops the cell again |
+| Disks' commands, throttling and the start of a scrub | The nodes carry them out, or the leader's memory holds them |
+| The cell's version, number and room, and the directory's watch | They only tell where to send a command, which the cell then checks |
+| Leases, grants, seals, layouts and repairs | Reads need them. The rest of this section says what guards each |
+| Lookups and news of a volume whose identifier and size are saved | Reads need them too. They can show a command that has not been confirmed |
+
+The controller takes this list from [`running_ahead.rs`](../crates/roles/decisions/src/running_ahead.rs). So does [a model](../crates/testing/model/src/running_ahead.rs), which shows that a confirmation, a new identifier, a growth, a new extent or the deletion of a piece would each break a promise if it ran ahead.
+
+A new identifier of a volume or snapshot is hidden from gateways until it is saved, and a recovery skips those that the lost store may have used.
+
+A write is acknowledged only in an extent that was saved before, so it is found again if the store is lost.
+An owner is told if its seal has not been saved. It repeats that seal until it has, and commits no checkpoint meanwhile. If a read fails on a layout that was lost with the store, the owner takes the recovered one.
+A release or a grant may be lost too. So each term asks owners to take again any volume that they do not name, and its first grant of a volume skips a random number of epochs.
+A gateway takes a volume's record with a lower revision, if a leader has read that after the gateway learnt its own.
+No gateway learns of a volume's growth until that is saved. The volume's record is marked meanwhile, so this holds after a failover too.
+
+The pieces that a lost repair has built are deleted after a recovery, or else once every node has accepted a term that is saved. The leader first confirms that it has no successor, whose pieces would look the same.
+
+A recovered store may then lack a gateway's lease. So a term begins with a **grace period** of 6.4 s, in which it grants no volume and revives no lease that has run out.
+A gateway names such grants in its renewals, and loses its session at a store that lacks one.
+The grace period ends at once if enough recorders say that no leader has run ahead for as long, which is so after an ordinary failover.
+
+| Recorders, one in each domain | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|
+| Needed for reads to go on | 2 | 2 | 3 | 3 | 3 |
+
+A leader that has not heard from so many for 3 s renews no lease, since the others could be serving another store.
+
+More disks may go back with the store than step 3 allows for. So each controller keeps the last saved version in its `--state-dir`. The leader syncs it there before it confirms the change, unless that takes over 250 ms.
+A standby learns it within 200 ms, and tells each leader what it has. After a blackout, a leader that lacks a recorder gives the standbys a second for that.
+
+If the recorders would validate a store that lacks such a version, the controller objects as a node would, under a name such as `c0-at-512`. The store is recovered when a node with the newer copy returns.
+If none will, `weir metadata recover --without c0-at-512` goes on from the store as from a backup.
+
+Once a cell has had a volume, each controller remembers the store in its `--state-dir`, which the package and `weir up` give it. One that is started by hand with credentials uses the directory in which it keeps revocations. Such a controller objects to an empty store as a node would, whether it leads or stands by. So does a directory that has names in that cell.
+So that store takes no command, and lets no node format a blank disk, until it has been recovered. To begin anew on purpose, run the `weir metadata dismiss` that status gives.
+
+If all of them have forgotten too, blank nodes that call first join the empty store. So a store gives no list of volumes, and denies no volume or attachment, until an operator has said that the cell is new.
+`weir metadata begin` says so, and so do the first `weir up` and the first `weir volume create` of a cluster. An empty store is recovered all the same when other nodes call, unless a volume has been created in it.
+The nodes that had joined it then count as blank again, and `weir node rejoin` takes them in.

@@ -100,3 +100,21 @@ append was late, and 50 ms for the probe that then began. The probe now begins a
 That is with disks that take no time. In the simulated main job the longest request after a kill took 208 ms: the dead node's hot
 blocks are decoded from seven spindles, which that saturates for two seconds. On a quiet VM the longest stall was 53 ms on 64 nodes,
 and 342 ms in the bad seconds of `long-rebuild`.
+
+## The rule in full
+
+Repair is **urgent** if the extent could not lose another piece, as after one loss with 2 copies or 4+1. Two numbers keep
+clients from starving it:
+
+| | Normal | Urgent |
+|---|---|---|
+| **Share:** the part of a spindle's time that its node guarantees to repair, however busy clients keep it | 30% | 45% |
+| **Floor:** the part of all spindles' time that the controller gives repair whenever the bound needs it | 22.5% | 34% |
+
+With no clients, repair takes all of every spindle. With clients it starts at the **least pace** that keeps the bound. That is the floor for urgent repair, and otherwise
+spreads what is left over the time that is left. Every half second, the controller
+compares the latencies that gateways report with their median from before anything was degraded. If clients have been unaffected for 5 s,
+the pace rises by a tenth of the floor. If they are affected it halves, but not below the least pace. Clients count as affected if:
+
+- the mean latency of reads or of writes has grown by half, or
+- slow requests (over 8 ms for reads, or 16 ms for writes) are more than 0.5% of all, and have grown by a fifth.

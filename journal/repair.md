@@ -75,3 +75,67 @@ shares that with cleaning.
 
 **Still shared:** the links between nodes, and a node's processor. A repair that is abandoned because its node came back keeps its lane until it ends.
 A gateway's rewarming and slow recoveries read in repair's class, on purpose.
+
+## The rules in full
+
+1. After 1.5 s of silence the node is **suspect**. It gets no new extents, and its extents count as degraded. Time in which
+   the controller itself was too busy to listen is not counted. A node that sends heartbeats is suspect too if the controller's calls to it keep
+   failing, even through other nodes, while those to most nodes succeed.
+2. After `rebuild_after` it is **lost**. The downtime of a node that keeps coming and going adds up, and each second of it is
+   forgiven after four seconds of running. A suspect node's downtime is recorded, so a failover adds only a few seconds to the wait.
+3. The controller chooses a **target** node for each lost piece.
+4. Each target rebuilds its pieces, starting with the extents that have the least redundancy left. It runs up to two jobs for
+   each spindle (4 to 32 a node). A job reads and writes 4 MiB at a time, and holds that much memory for each piece that it
+   touches.
+
+| Case | What happens |
+|---|---|
+| A piece is missing or damaged on a live node | It is rebuilt at once, on that node |
+| A disk dies, or a large node returns empty | Its pieces are rebuilt across the cell |
+| The link between two nodes is dead | A job goes through a third node. If a target has no path at all to a source that it needs, the piece gets another target |
+| The extent is still open | Its volume's owner seals it first. If the owner is dead, another gateway adopts the volume |
+
+`weir node drain` and rebalancing use the same jobs while the old pieces are still good, so they degrade nothing. Their moves
+are planned and started after repairs, and never take a repair's place at a node. They share the 15% of a busy spindle
+that cleaning is guaranteed, or the larger part that it gets in a crowded cell.
+
+Status works the bound out as if no absent node were coming back. It then counts down, and falls faster if repair gets far ahead. A controller that has just taken over
+counts a node as absent, and its data as degraded, until it has checked the node's inventory. It starts no repair for that
+reason alone. In a cell of over 16,384 extents, `degraded_bytes` is an estimate from a sample until then, and for the seconds
+in which the pieces of a node that has just gone or come are being visited. It is never zero while a piece is in doubt.
+
+| Case | What happens |
+|---|---|
+| All of them fit as copies | Writes go on, and free space is what the copies will leave. The stripes count as degraded until they have been narrowed, at the pace of repair and within its bound |
+| They do not fit, and there is still a domain for each piece | They are repaired as stripes. Writes are refused, and status says how much room is lacking |
+| They do not fit, and there are fewer domains than pieces | Those with the least redundancy are narrowed until the cell is full. The others stay degraded, and writes are refused |
+
+To end the last two cases, bring back a node, add one, delete data, or give volumes a stripe that fits, as with `weir volume policy NAME --stripe 3+2` on six domains.
+
+Narrowing stops as soon as enough domains are back. The copies become stripes again after four times `rebuild_after`, or sooner if room is tight.
+While a node is silent, no new stripe is made that its loss would leave too wide, unless room is tight.
+
+### When not everything fits
+
+If the nodes that are left are too small for all the pieces, repair rebuilds what it can, and leaves each node room for two to six of the largest extents, by the number of volumes.
+Trims, their checkpoints and cleaning go on in that room, though an extent that lacks pieces is cleaned only if that frees more than it takes. What they free goes to repair, and once everything fits, repair takes that room too.
+After one loss within the headroom, everything fits from the start. But the room of a node that is away does not count, even in maintenance, so the last pieces may wait for its return.
+If repair has filled some nodes while others have room, pieces are then moved to those until trims have theirs. A node in maintenance that is running then takes one piece of each extent that trims and cleaning need.
+
+With no failure domain to spare for a volume's stripes, cleaning writes copies. So a stripe is cleaned only if those take less room than it does, which for 4+2 is once half of it is dead.
+
+### Open extents
+
+An open extent is normally sealed by its volume's owner, and then repaired like any other. If that has not happened after
+9.4 s, the controller fences its copies, and looks for its end by the same rule as a new owner.
+
+| What it finds | What happens |
+|---|---|
+| The end, and no gateway owns the volume | It rebuilds the copies that are short or lost, and seals the extent. No gateway is needed |
+| That the end cannot be told without a node that is away | Nothing is decided, and status names the node. After `rebuild_after` the longest copy is copied to a **spare**, so that another loss destroys nothing. The extent counts as degraded until the node returns, or an operator runs `weir go-on` |
+
+The second is what a volume meets after a blackout from which one of its nodes does not return. A spare is never
+intact, so if both original copies are given up, the volume goes on with the spare only after `weir volume accept-loss`.
+
+A new owner writes the last writes again if some copy lacks them. If there are too few nodes for that, requests wait until the
+nodes that lack them are back or lost. Reads then go on, and those writes are repaired like any others.

@@ -37,3 +37,14 @@ Five other runs with lost stores ended in a wait.
 
 A growth that an NVMe host had written to was never really lost, since the recorders that had it came back. With 6eeb5e6e, the host did not see the unsaved size.
 The crowded cell began to narrow its stripes, but we did not check that it finished any. Volumes seldom moved between threads.
+
+## What cannot be told apart, in full
+
+Recorders that an operator has given up while they were only frozen or cut off do not know that. Suppose that they return, all the others are silent, and the store and the controllers' state have gone back to before that word.
+Weir waits if the silent ones could have all copies of a write. If they are fewer, this looks like dead nodes within the policy, and the commands since the word are forgotten. So stop a node before you give it up.
+
+If the store and every controller's state are erased and only blank nodes run, the cell looks just like a new one, and an operator's first `weir volume create` begins it. Its lists and bare names then lack the former volumes.
+A URI that Weir has printed for one is refused as another store's. The former nodes lose nothing, and when they return, status says how to get their cell back.
+
+A node whose directory is not mounted yet looks like one that has been emptied, so after a blackout it counts as heard. If the store and every other copy of a write have gone back, older bytes are then served.
+A node whose named disk is absent does not count. So name the disks, or have the node start only after its mounts.

@@ -86,3 +86,19 @@ and 0.73% from it, where it had been 1.47%, but failed on a stall of 463 ms.
 The same happens more slowly. A gateway plans a million slots at a time, from its read counts and [the locations that it has in memory](wide-volumes.md). A stretch seldom has more than two or three hot granules, so
 20,000 spare seeks a second bring back about 400 MB/s. Readers bring back the hottest first, and the plan the next 4 GB for each of a gateway's threads, within minutes. The rest comes back as it is read.
 That is calculation, and has not been measured.
+
+## The rules in full
+
+1. As soon as a gateway stops reading from a node, it lists the hot blocks that it was reading there. It groups them into
+   stretches of 1 MiB of a piece, since each stretch takes one seek.
+2. It asks each stretch's **substitute** to cache them. The substitute is the node of the next copy or, for a stripe, one of
+   its other nodes, which decodes the blocks.
+3. The stretches that save the most reads for a seek go first, and blocks that were read only once or twice go last. If a
+   client's read gets to a stretch first, it has the whole stretch cached.
+
+For the first 150 ms this work has the priority of clients. After that it waits behind destaging and repair.
+A substitute fetches only what its cache admits, so under a uniform load it fetches next to nothing. If its misses are
+about as quick as its hits, it fetches only what a client is waiting for.
+
+When the piece is rebuilt, its hot slots go to the flash of its new node. If the old node comes back instead, the
+substitutes mark what they cached for it to be evicted first.

@@ -100,3 +100,12 @@ new snapshots and clones, and so may a cell that is full but for the volume's ga
 A trim of whole blocks frees nothing while the snapshot exists, and makes the volume store its own copy of a part of the map. Room for that is kept from new blocks: 0.15% of what each volume shares, and 96 KiB. If the snapshot was taken just after writes of parts of blocks, it is up to 16 MiB more.
 A snapshot or a clone is refused if the cell cannot keep that room for it, and so is a drain that would take the room. A deleted volume keeps its room until it is purged. A loss can take that room, and none is kept
 in a cell that an older release has filled. Such trims then stop before they take the room of overwrites, and are refused if that lasts for 5 s, or after a minute in which the room has come and gone. Reading, rolling back and deleting need no room.
+
+## Keepers and heirs
+
+Snapshots and volumes form a tree of **versions**. Every extent has one **keeper**, which is the oldest version that can refer to it, and
+only the keeper flushes, merges or deletes it. No rectangle crosses a cut.
+
+A deleted snapshot with no child loses its extents. With one, that child is its **heir**, and keeps them. With several, it stays as a
+**hidden** version until one is left. The controller cannot read a map, so it asks the heir's owner for a **review**. Most of the space
+therefore comes back after the deletion.

@@ -151,3 +151,15 @@ So 55 µs is the floor itself on these machines. To reach it, Weir's own code wo
 | `a_loop_stops_preempting_only_while_it_has_many_streams` | None. The mechanism is gone |
 
 The two other tests of relief now pass a load. The test of spare blocks allows a thread 8 MiB of them, where it allowed 4, since there are nine larger classes.
+
+## How threads rest
+
+A node, a controller and a directory each decide on one thread, and leave most work on over 256 KiB to a pool, whose threads make way for them.
+A node runs its jobs on one more thread. A gateway's main
+thread has the handshakes and the leases. Its **shards** are further threads, each of which serves some volumes with connections of
+its own. One volume never uses more than one shard. Every renewal of a lease waits for every shard, so a gateway with a thread
+that hangs loses its lease.
+
+A thread works in **turns**, and sends on each connection once at the end of a turn. Flushes and merges follow that, and have connections of their own. The share of the machine's cores that is busy
+(`linux/load`) decides how it rests. Below 40%, a thread with a few steady streams polls, and a full shard has other threads move
+its bytes. Above 65%, a process with many streams spaces its turns up to 1.5 ms apart, so that each takes more requests.

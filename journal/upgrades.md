@@ -68,3 +68,35 @@ be kept applying, and a second build of the workspace: 7 minutes of processor ti
 
 `weir status --json` has `upgrade.cluster_version`, and each process in `upgrade.processes`. The metrics are `weir_cell_version`,
 `weir_cell_process_version`, and each process's own `weir_process_version`.
+
+## Rarer changes
+
+| In | It is |
+|---|---|
+| A controller | `cell.cluster_version()` |
+| A gateway | `cell.settings().cluster_version`, of the volume's own cell |
+| A node | `store.metadata_versions().cluster_version` |
+| The directory | `volume_index.cluster_version()`, the lowest among the cells |
+| A command | `status.upgrade.cluster_version` |
+
+What an earlier version has added needs no check, since a release runs only in cells that have that version. Fill it with `Added::always` or `Gate::ALWAYS`.
+
+### After raising the version
+
+1. Implement `AlwaysOn` for the last version, and delete its checks.
+2. Delete what only a cell of the version before that needed, with its tests, flags and documents.
+3. Keep every reader of a stored format. Keep too what the last release may have left half done when it switched, such as the record of a node that was away.
+
+Data is not converted by a switch, so a reader can go only one release after `weir upgrade finish` has rewritten all that needs it.
+Until then the simulator must be able to make such data. `Cluster::with_old_data` has gateways write slots as 0.2.0 did, and `Cluster::before_upgrade` begins a cell at the last version.
+
+### A call that needs no new version
+
+A call to a controller or the directory is stored nowhere, so a release may add one within a version, if its caller can do without an answer.
+Number it from 1300 on, give it a `Gate<11>` from `Gate::early()`, and run `make samples`, which must only add lines.
+`admin::Client` sends such a call on a connection of its own. If the leader's release lacks it, the command is refused with `needs_upgrade`, so it must be the command's first change.
+Whoever else sends it asks `LinkError::shows_lack_of`. What the call stores must fit the cell's version, as ever.
+
+- A rename changes no byte, but it changes the samples' text. Make the same rename there.
+- The node's label and geometry, and the envelopes of `metastore`, have numbers of their own and cannot take an `Added`. A node's flash cache may change freely, if the old pages are ignored.
+- A field in a journal frame's header must be counted in `BASE_HEADER_BYTES`.

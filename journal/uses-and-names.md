@@ -82,3 +82,32 @@ A use keeps the name that its client has asked for. At first it kept only a flag
 **`weir volume evict NAME ID...`**, or `--all`, disconnects them, drops what they have queued, and ends their use of the volume. It returns once their gateways have confirmed it, or have lost their
 leases. A write that has been offered to the nodes cannot be dropped, so the command waits until that has ended too. If the nodes are out of reach for 10 s it fails, and
 `--all` then waits for the writes of every client that has gone. A gateway that has lost its lease disconnects all its clients in the cell. An evicted client may connect again, as QEMU does. To keep it from writing, give the volume to another with `attach --force`.
+
+## The rules in full
+
+| A use ends with | Which uses |
+|---|---|
+| `NBD_CMD_DISC` | That connection's |
+| An NVMe shutdown | That path's. The shutdown of a host's last path also ends those of its broken paths |
+| A write of a later connection | Those of earlier connections that have ended. On a shared volume, only those of the same attachment |
+| `weir volume evict` | Those that it names, or all. A change of tenant evicts the old tenant's clients |
+| The end of an attachment | Those of its connections that have ended |
+
+A gateway sends its arrivals and departures in batches, so guests that connect together share their commits. A connected client never waits for a report, and its goodbye is kept until a controller answers.
+
+A snapshot's held name also holds its volume's name, once that is free. A deleted volume may be brought back under its own. `weir volume list --held-names` lists them.
+
+### Before `weir upgrade finish`
+
+Gateways report no client, and Weir prints bare names and holds none. A volume is in use from a lookup until its gateway's renewals leave it out.
+If the gateway restarts first, the use lasts until a later write, an eviction or a detach, also after the finish. So may that of a client which left in the last 3 s before the restart. At the finish, each gateway reports the clients that it has.
+
+### Where it is decided
+
+| Decision | File |
+|---|---|
+| When a use ends, and what is refused | `decisions/ownership/uses` |
+| Which names are held | `decisions/ownership/held_names.rs`, `directory/volume_index/held_names.rs` |
+| Reporting connections | `gateway/discovery/uses.rs` |
+| Following an anchor | `gateway/front/exports.rs` |
+| Uses before the finish | `decisions/ownership/sightings.rs` |

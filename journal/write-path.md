@@ -117,3 +117,16 @@ It also needs a rule for recovery's sake: no frame may be written behind a segme
 Against an NBD server that throws the data away, the load generator's one thread is full at 2,100 to 2,300 MiB/s, which is less than 1.8 times the 1,260 to 1,400 of 5a1a03f on the same cores.
 A MiB passes five kernel copies in a row before it is answered: into and out of the client's socket, into and out of a node's, and into the journal. Each takes 0.3 to 0.6 ms here, and eight requests are in flight.
 A node's user space is now about a seventh of its time for a MiB, and most of that is the checksum. We would next try sending a write's first part while the rest is still arriving.
+
+## The rules of a session and a write
+
+A client has one **session**, which may have 64 MiB or 4,096 requests under way. An NBD connection has one queue, and an NVMe
+path up to four. The requests that a queue has in one turn of its thread form a **batch**, whose small writes share one append.
+
+**A write waits for no read.** If the leaf of the map that it changes is not in memory, the new location is kept aside. If it
+covers only a part of a block, only those bytes are logged. This **fragment** lies over the old block until that is completed.
+A volume may have 8 MiB of fragments, and makes no new ones in a nearly full cell. Beyond that a write waits for the old block,
+and is counted in `read_modify_writes`. While room is short, a write also waits for its leaf, which says whether it is an overwrite.
+
+**When a copy is late,** the owner seals the extent at its acknowledged length, and appends the rest again on other nodes. A busy
+log moves to the extent that it has ready, its **escape**, without asking the controller. Any other moves once the node has been silent for 55 ms.

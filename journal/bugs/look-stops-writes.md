@@ -31,7 +31,7 @@ An NVMe host that has only read keeps no second host from writing. But only the 
 
 While such a connection could still take over, a resting writer's next write waited for a controller. Whichever of the two writes first shuts out the other, and we had thought that this must be recorded, so that it outlasts the writer's gateway.
 
-**Fix.** It need not, if the loser knows. A connection does not outlast its own gateway, so that gateway's memory is enough. The connection [gives way](../../docs/design/one-writer.md#giving-way), which for all others is as if it had ended. No leader takes part, so this is safe under 0.3.0 too.
+**Fix.** It need not, if the loser knows. A connection does not outlast its own gateway, so that gateway's memory is enough. The connection [gives way](../../docs/design/one-writer.md#how-weir-knows), which for all others is as if it had ended. No leader takes part, so this is safe under 0.3.0 too.
 
 | Rejected on paper | Why |
 |---|---|

@@ -4,7 +4,7 @@
 
 **The cause.** A forwarded write that may have arrived was not sent again, since it could then be applied twice, with another client's write in between.
 
-**The fix.** The write goes to the next owner as a repeat, which is applied [only if it undoes nothing](../../docs/design/abandoned-writes.md#when-a-forwarded-write-gets-no-answer).
+**The fix.** The write goes to the next owner as a repeat, which is applied [only if it undoes nothing](../abandoned-writes.md#when-a-forwarded-write-gets-no-answer).
 The evidence is the log itself, which the new owner replays anyway, so it does not die with the old one. The new epoch has fenced the first attempt.
 
 **The tests.** `a_client_keeps_its_connection_when_the_owner_dies_under_its_write`, and `a_write_whose_owner_has_died_under_it_is_repeated_only_if_that_undoes_nothing`, in which another client sees the write and replaces it.
