@@ -153,6 +153,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [upgrades](upgrades.md): releases that work side by side, by writing each value in the oldest format that holds it
 - [watching](watching.md): standbys, slow disks, counting for each volume, bursts, and the trend of space
 - [without-version-9](without-version-9.md): what went when cells of version 9 did, what had to stay, and a new cell's first recorders
+- [words](words.md): the words that the code and the journal use beyond the manual's glossary, and those with two meanings
 
 ## Finding out whether it is right
 

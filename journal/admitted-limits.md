@@ -107,3 +107,34 @@ An independent review read each argument that no safe fix exists, at d50c1057, a
 - It rejected parts of K12, K64 and K117, which have since been mended, and of [the exchanged disk](bugs/returning-disks.md), which is open.
 - It rejected a part of K123, which is open. A gateway with a lease could let an attachment's own client connect again to read.
 - It accepted the others. But it noted that the fix of K11 does refuse a command of that manual, which is the reason for leaving K23 and K114.
+
+## Each limit's reason and tests
+
+| Limit | Why | What to do |
+|---|---|---|
+| After a blackout, the cell waits for an absent recorder, and a volume for an absent node or disk that has its last writes. A recovery of the store waits for every recorder ([tests](../crates/testing/sim/tests/scenarios/takeovers/cold_starts.rs)) | The other disks may have gone back in time | Start the node, or run the `weir go-on` that status gives. `WEIR_AFTER_BLACKOUT=go-on` gives that word [in advance](../docs/guide/runbook.md#the-site-has-lost-power) |
+| After a blackout, a cell of three nodes also waits if one has come back empty. So does a cell of up to five, or one whose volumes all have 2 copies, if two recorders have | Their disks may only be unmounted, and one other disk that has gone back would then hide the last change | Mount their disks, or run the `weir go-on` that status gives |
+| If the controllers have been away for an hour, connected clients go on only while every recorder runs | That bounds the lease from [a quorum that is forgotten](../docs/design/recorders.md#a-quorum-that-is-forgotten) | Bring back a controller and its store |
+| If more recorders fail at once than [their quorum](../docs/design/recorders.md#saving-a-change) allows, writes wait. Once those nodes are lost, writes get ENOSPC, but the first of a new connection may go on waiting. If they are a quorum themselves, reads wait too ([tests](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs)) | The others could not keep a new extent through the loss of the store, and a quorum could be serving another store | Bring nodes back, or `weir node forget` them |
+| Without controllers or their store, writes wait once the [credit](../docs/design/credit.md) is used up or if there is none, and nothing connects ([tests](../crates/testing/sim/tests/scenarios/takeovers/credit.rs)) | Only the leader gives out room | Bring back a controller and its store |
+| If the controllers are lost again within 7 s after a blackout of the nodes, reads and writes wait. Status shows no credit during those seconds ([tests](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)) | The recorders have forgotten their leases, and give no more until those have run out | Bring back a controller and its store |
+| A writer of a shared volume that uses NBD [may be disconnected](../docs/design/abandoned-writes.md#how-a-shared-volume-is-kept-safe) when the gateway that owns the volume dies, stops or freezes, even if it uses another gateway ([tests](../crates/testing/sim/tests/scenarios/writers/sharing.rs)) | A new owner cannot tell which writes are late | Give QEMU a `reconnect-delay` |
+| While no gateway runs, a detach or a deletion waits for each silent node that has the open end of the volume's log, at least until that node is lost ([tests](../crates/testing/sim/tests/scenarios/writers/fences.rs)) | A write may be on its way to that node | Start a gateway, forget the node, or delete with `--purge` |
+| A trim needs as many failure domains as a write. To trim or zero a part of a block that a snapshot holds counts as writing a new block ([tests](../crates/testing/sim/tests/scenarios/space/full_cells.rs)) | It takes a record in the log, or a block | Bring nodes back, trim whole blocks, or make room |
+| After a loss, a full cell may refuse trims of blocks that a snapshot holds. It goes on taking other trims ([tests](../crates/testing/sim/tests/scenarios/space/full_cells.rs)) | Such a trim frees nothing, and its copy of the map would take the room of overwrites | Trim other blocks, delete a snapshot or a volume, or add a node |
+| A drain waits for a damaged old piece of a stripe that has [lost blocks](../docs/design/repair.md#when-blocks-are-lost), if another of those pieces is damaged or away too, and an absent node could bring the blocks back ([tests](../crates/testing/sim/tests/scenarios/redundancy/old_pieces.rs)) | The absent piece gives nothing without the others, and damage cannot be copied | Start that node, give `weir node rejoin` or `weir node forget` with `--lose-data`, or overwrite the blocks |
+| A drain also waits for a sound old piece of such a stripe, if every node that stays has one already. Status says so | A layout cannot name a node twice | Add a node, or do as above |
+| A clone's flattening waits if a loss has taken the room that was kept for it, and status says so ([tests](../crates/testing/sim/tests/scenarios/snapshots/freeing.rs)) | Its copies are new data | Make room, or cancel it |
+| If the directory fails over while one of two cells is down, or two cells of any number, no volume is created or renamed. Nor are exports or quotas listed, or is a tenant given more. With any cell down, no quota can then be set ([tests](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs)) | The absent cell may have that name, or a newer quota | Have at least three cells, with three controllers in each |
+| Of three cells or more, one gets no new volume while all the others are down. A restored cell opens no volume until the directory has heard every cell ([tests](../crates/testing/sim/tests/scenarios/cells/cosigners.rs)) | That [keeps names unique](../docs/guide/cells.md#the-directory) | Start the directory and the other cells |
+| A stripe [without signatures](../docs/guide/security.md#data-without-signatures) that has lost a piece, and whose others disagree, stays degraded. Reads of such data wait while its pieces disagree and none is outvoted ([tests](../crates/testing/sim/tests/scenarios/redundancy/unsigned_data.rs)) | Nothing shows which piece is false | Bring the lost piece back, stop the node that lies, or overwrite the data |
+
+A refusal is not always prompt. Writes first wait for 3 s, or for a minute after the last progress if cleaning, encoding or rebalancing might
+make up the shortage. They keep waiting for as long as a node is suspect, unless it is in maintenance and nothing else has been lost, and for as long as repair waits for the nodes of a mass failure and a minute more. A new leader begins that minute anew while any node is away. Status says so, and reads go on.
+If more nodes are away than the policy survives, they may also [wait for recorders](../docs/design/recorders.md#saving-a-change).
+
+Like a write, a trim is acknowledged only once its record is synced on every copy. So it [is refused in the same way](../crates/testing/sim/tests/scenarios/redundancy/endless_waits.rs) if fewer failure domains than
+the volume has copies are left, or have disks that take writes. And to trim or zero a part of a block that a snapshot holds is a first overwrite, which a cell refuses while it is full or lacks its headroom.
+
+Client writes never use the headroom, which is the room that is kept for a rebuild. [After a fault](space-accounting.md#why-the-reserve-ran-out) that has left a full cell without its GC reserve, one volume's cleaning
+and checkpoint may use it, since nothing else would free room. A change of controller counts as such a fault.

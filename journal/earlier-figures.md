@@ -9,7 +9,7 @@ Where the sections before that of 4debd44 name no other build, they are of 53147
 
 ## The main job at 20d733ec
 
-**The target was met in one run of four: the only one in which the VM's host took next to no processor time.** On [separate machines](../docs/reference/scale.md#a-quarter-of-harrowgate-on-16-machines) it is missed, and so is the goal of 60 µs for an operation.
+**The target was met in one run of four: the only one in which the VM's host took next to no processor time.** On [separate machines](scale-runs.md#a-quarter-of-harrowgate-on-16-machines) it is missed, and so is the goal of 60 µs for an operation.
 20d733ec and 0.2.0, which is 21f389c9, ran in turn. c8c063b4 lacks only one small fix to the controller, and ran on another VM.
 
 | Build | Cores that the host took | Op/s | µs for an operation | Memory, MiB | Reads over 10 ms: before, for 20 s from the kill, afterwards | Read p99 | Write p99 | Longest stall | Whole again / bound | The load's own lag at p99 | |
@@ -60,7 +60,7 @@ The two builds ran in turn, three times each, while the host took cores away. Th
 | One read at a time, ms | 0.18, 0.21, 0.18 | 0.07, 0.08, 0.09 | 2.2 | 1.25 |
 | One write at a time, ms | 0.23, 0.27, 0.28 | 0.18, 0.20, 0.16 | 1.5 | 1.25 |
 
-A quieter VM [gave b1368389 more](#after-the-fast-path), but a ratio of only 1.2 in the first row. **The ratio of 1.7 did not hold.** With the loads at full length on a quieter host, 0.2.0 did 296,000 to 362,000 op/s, and [9b478d86 was only 1.04 times as fast](../docs/reference/performance.md#beside-ceph-and-earlier-builds).
+A quieter VM [gave b1368389 more](#after-the-fast-path), but a ratio of only 1.2 in the first row. **The ratio of 1.7 did not hold.** With the loads at full length on a quieter host, 0.2.0 did 296,000 to 362,000 op/s, and [9b478d86 was only 1.04 times as fast](../docs/reference/performance.md#beside-ceph).
 
 ## One volume at cec8a378
 
@@ -400,7 +400,7 @@ Space in use, garbage included, was 3,656 MiB after six minutes, and 3,717 to 3,
 
 ## What TLS cost at cec8a378
 
-This is one volume of three copies under `weir bench`, on tmpfs, on a quiet 32-core VM without AVX-512. The figures are the medians of [three runs](../docs/reference/performance.md#one-volume).
+This is one volume of three copies under `weir bench`, on tmpfs, on a quiet 32-core VM without AVX-512. The figures are the medians of [three runs](#one-volume).
 
 | | TLS on every hop, with signed slots |
 |---|---|
@@ -409,3 +409,158 @@ This is one volume of three copies under `weir bench`, on tmpfs, on a quiet 32-c
 | 1 MiB writes, MiB/s | 820 |
 
 When [an earlier build](earlier-figures.md#one-volume-before-its-loop-had-relief) ran these loads both ways, TLS halved the first two and took a third off the last.
+
+## The page of release 0.3.1
+
+Most loads come from an outside judge that checks every answer, and that is not in this repository. `weir bench` makes [similar ones](../docs/reference/bench.md).
+Unless a section says otherwise, the whole cluster and its load shared one VM with 32 cores of an AMD EPYC, which ran nothing else, and the nodes' disks were files on tmpfs. The VM's host had other tenants, so **the figures are noisy.**
+No run had a wrong answer. A figure in bold misses its goal.
+
+### The main job
+
+    scenario peak --under /dev/shm
+
+It offers 300,000 op/s to 3,000 volumes on 64 unequal nodes with throttled disks, and kills and wipes a largest node. The target is under 1% of reads over 10 ms in each window, a write p99 under 20 ms, and no stall of a second.
+
+**76906900 met the target in [two runs of three](cost-of-the-fixes.md#with-all-the-fixes), as 0.3.0 did beside it.** It took 68 to 69 µs, with a read p99 of 7 to 14 ms. It misses the goal of 60 µs for an operation. On [64 separate machines](../docs/reference/scale.md#the-main-job-on-separate-machines) the load is carried, but the target is missed.
+
+The table has 8bded918, which ran in turn with 0.2.0, which is 21f389c9, on a processor without AVX-512. Each row is one run. The run over TCP had `WEIR_TCP_ONLY=1`, which makes the roles use TCP between them, and the one with two copies is `peak-two-copies`.
+
+| Build | Cores that the host took | Op/s | µs for an operation | Memory, MiB | Reads over 10 ms: before, for 20 s from the kill, afterwards | Read p99 | Write p99 | Longest stall | Whole again / bound | The load's own lag at p99 | |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8bded918 | 0.0 | 299,905 | **68** | 4,551 | 0.59, 0.68, 0.54% | 6.8 ms | 14.2 ms | 148 ms | 9.2 / 15 s | 1.3 ms | passed |
+| | 0.0 | 299,898 | **69** | 4,585 | 0.68, **1.07**, 0.86% | 9.3 ms | 19.2 ms | 202 ms | 10.3 / 15 s | 1.9 ms | **failed** |
+| | 0.0 | 299,905 | **70** | 4,536 | 0.58, 0.80, 0.57% | 7.2 ms | 14.7 ms | 124 ms | 9.7 / 16 s | 1.3 ms | passed |
+| The same, over TCP | 0.0 | 299,904 | **70** | 4,413 | 0.57, 0.69, 0.55% | 6.9 ms | 14.3 ms | 152 ms | 9.5 / 15 s | 1.4 ms | passed |
+| The same, with two copies | 1.6 | 299,908 | **62** | 4,316 | 0.69, 0.89, 0.58% | 8.4 ms | 15.7 ms | 190 ms | 7.5 / 12 s | 2.0 ms | passed |
+| 0.2.0 | 2.4 | **217,425** | **110** | 7,376 | **86, 80, 75%** | **55 s** | **55 s** | **1,437 ms** | 12.4 / 16 s | 9.7 ms | **failed** |
+| | 0.0 | **269,036** | **97** | 5,832 | **49, 52, 47%** | **30 s** | **30 s** | **1,457 ms** | 10.6 / 15 s | 4.2 ms | **failed** |
+| | 0.1 | **257,413** | **99** | 6,881 | **56, 58, 51%** | **35 s** | **35 s** | **1,166 ms** | 11.2 / 16 s | 4.3 ms | **failed** |
+
+There were no errors, but the first and last runs of 0.2.0 ended with requests unanswered. The judge calls a run's latency doubtful if its load lagged by over 2 ms.
+Processor time and memory are those of all Weir's processes. The volumes have only 4 MiB each and the load is skewed, so over nine reads in ten come from a gateway's memory.
+
+The host was quiet in all of this build's runs with three copies. [Earlier builds](earlier-figures.md#the-main-job-at-20d733ec) failed when it took 0.3 or 0.4 cores, and [the journal](peak-tail.md) says why.
+At a quarter more than its rate, [one run](slack.md#the-runs) recorded in 9afd4b48 carried 374,942 op/s at 62 µs. It **failed**, with 1.9, 11 and 5.1% of reads slow and a write p99 of 118 ms. Half as much again is not carried.
+
+### Late nodes, crowds and floods
+
+These are three runs of 9d0ffb28 with f4ee0de4's change. All but `all-at-once` [shared the VM with each other](crowds.md#three-runs-side-by-side).
+
+| Scenario | Cores | Read p99, ms | Write p99, ms | Longest stall, ms | |
+|---|---|---|---|---|---|
+| `late-node`: a node stutters or has slow disks. This is the worst phase | 4 | 2.9, 2.1, 2.8 | 6.8, 5.3, 6.8 | 16, 10, 10 | passed |
+| `all-at-once`: 3,000 guests begin in one second | 32 | 15, 15, 14 | 7.6, 8.7, 6.5 | 61, 52, 52 | passed |
+| `neighbours`: quiet volumes beside floods | 16 | 6.7, 6.3, 7.2 | **10.2, 14.6, 14.2**, against a limit of 10 | 61, 57, 65 | **failed** |
+| `long-rebuild`: the main job on few spindles, on a real disk | 6 | **11.5**, 9.0, **11.9** | **22**, 19, **31**, against 20 | 127, **219, 232**, against 200 | **failed** |
+
+`all-at-once` sets no limit on reads. The miss of `long-rebuild` is a [known issue](../docs/reference/known-issues.md#speed-and-memory). `neighbours` has [since passed once](admission.md), with a write p99 of 8.3 ms.
+
+### Full cells and streams
+
+These have throttled disks on tmpfs. *Busy* runs are of 960e1daa, on a 32-core machine with a load of over 100, where all but `aged-scan` had 8 cores to themselves.
+*Quiet* runs shared a 32-core VM only with each other. Their build lacked that commit's last three changes to cleaning and destaging.
+*Last* runs are of b4296b2e, side by side on 7 to 11 cores each of an otherwise idle machine, whose host took 1.3 cores.
+
+| Check | Runs | Figures | |
+|---|---|---|---|
+| [`full-cell`](logs-into-stripes.md), 95% full | 3 last, 2 busy | All carried the 1,800 writes a second. Write p99 was 10.2, 11.8 and 11.0 ms, with stalls of up to 0.41 s. When busy it was 10.9 and **58 ms** | passed, but for one busy run |
+| [`scripts/aged-main-job`](aged-main-job.md#a-scenario-for-real-processes), without its final read-back: 80% full, with backups and the loss of one node in 16 | 1 busy | After the loss it carried **9,939** of 12,000 op/s, with a p99 of **28 s**. Repair took 17 s | **failed** |
+| `one-large-volume` | 1 quiet | All 1,600 writes a second, with a p99 of 4.2 ms | passed |
+| `wide-volumes` | 1 quiet | One read of a node for each read. After a loss, 0.46% took over 10 ms. An earlier build had **2.5%** on the busy machine | passed |
+| `aged-scan` | 1 busy | An overwritten volume is read at 612 MiB/s and then 723, for 11 ms of a spindle for each MiB | passed |
+| `flash-wear` | 1 quiet, 1 busy | Flash gets 4.4 and 4.2 bytes for each in writes of 4 KiB, and 3.3 and 3.2 in larger ones. Write p99 was 6.5 and **37 ms** | passed when quiet |
+| [`one-stream`](one-stream.md), its reads | 3 last | 1,510, 746 and 1,290 MiB/s with one read of 1 MiB at a time, and 965, 663 and 720 with one of 128 KiB | passed |
+| Its writes | 2 last, 3 busy | 586 and 526 MiB/s, where the limit is 500. When busy it wrote **360 to 402** | passed, but not when busy |
+
+### Beside Ceph and earlier builds
+
+These are the loads of `peers/compare`, at their full lengths of 4 to 15 s. Each system had twelve equal, unthrottled nodes and eight volumes of 256 MiB, with three copies and no TLS. The processor had no AVX-512.
+Ceph RBD 16.2.15 was reached through `qemu-nbd`. [The baseline](baseline.md) is 7c7ed13, which first did the main job.
+All four clusters stayed up and took the load in turn, three times each, while the host took up to 0.5 cores. Requests are of 4 KiB with 70% reads, unless the row says otherwise.
+
+| | Ceph | Baseline | 0.2.0 | 9b478d86 | Over Ceph (goal) | Over 0.2.0 (goal) |
+|---|---|---|---|---|---|---|
+| Eight volumes at depth 256, thousand op/s | 28, 35, 31 | 183, 264, 262 | 296, 356, 362 | 352, 372, 387 | **12** (21) | **1.04** (1.5) |
+| The same, for each core of the servers | 1.2, 1.4, 1.3 | 16.5, 19.3, 19.1 | 18.7, 22.8, 22.9 | 20.9, 26.2, 27.0 | **20** (36) | **1.15** (1.7) |
+| Read p99 at 100,000 op/s, ms | | 11.6, 4.6, 4.2 | 3.5, 1.0, 1.4 | 1.4, 1.6, 1.1 | | **0.96** (1.5) |
+| One read at a time, p50, µs | 420, 436, 512 | 178, 168, 160 | 142, 125, 156 | 47, 68, 58 | **7.5** (11) | 2.4 (1.25) |
+| One write at a time, p50, µs | 1,520, 1,456, 1,744 | 280, 284, 292 | 196, 190, 220 | 122, 134, 128 | **12** (19) | 1.5 (1.25) |
+| One volume at depth 64, thousand op/s | 10.9, 10.4, 10.7 | 37, 50, 49 | 71, 78, 68 | 143, 138, 150 | 13.4 (13) | 2.0 (2) |
+| One volume, sequential reads of 1 MiB, MiB/s | 1,688, 1,701, 1,648 | 925, 919, 836 | 1,682, 1,668, 1,564 | 1,870, 1,802, 1,658 | **1.07** (1.4) | **1.08** (1.6) |
+| One volume, sequential writes of 1 MiB, MiB/s | 296, 298, 322 | 416, 458, 460 | 916, 1,134, 1,119 | 1,206, 1,144, 1,156 | **3.9** (5) | **1.03** (1.5) |
+
+The last two columns say how many times better the median of 9b478d86 is. Its gain over 0.2.0 is clear only for single requests and for small requests to one volume.
+The small requests are skewed, so most of its reads come from a gateway's memory. A read that goes to a node takes about 120 µs.
+The gain for one volume takes about two more cores, and only a mostly idle machine gives them. [The journal](one-busy-volume.md#the-floors) says what bounds the large requests.
+
+### TLS, NVMe and a real disk
+
+### One volume
+
+One gateway and six nodes served one volume of 256 MiB to `weir bench`, with TLS, on a processor without AVX-512. The addresses were random. The builds took turns, in three runs of 1.5 s.
+
+| | 0.2.0 | cec8a378 | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| 4 KiB at depth 128 with 70% reads, thousand op/s | 63, 62, 60 | 87, 81, 106 | **1.4** | 1.6 |
+| Reads of 1 MiB at depth 8, MiB/s | 696, 582, 710 | 1,023, 1,061, 952 | **1.5** | 2 |
+| Writes of 1 MiB at depth 8, MiB/s | 263, 274, 304 | 827, 805, 822 | 3.0 | 2 |
+
+### NVMe/TCP
+
+`weir bench` took turns with the protocols over loopback TCP, with four nodes on 8 cores of a busy machine. These are the medians of ten runs of 1 s each, which differ by up to a half. TLS was only between the client and the gateway.
+
+| Requests | Depth | NBD, op/s | NVMe, op/s | NVMe with TLS, op/s |
+|---|---|---|---|---|
+| 4 KiB reads | 1 | 12,000 | 11,200 | 14,100 |
+| 4 KiB reads | 64 | 198,000 | 168,000 | 160,000 |
+| 4 KiB writes | 1 | 10,300 | 10,900 | 10,300 |
+| 4 KiB writes | 64 | 98,000 | 104,000 | 100,000 |
+| 1 MiB reads | 8 | 2,610 | 2,680 | 1,910 |
+| 1 MiB writes | 8 | 1,120 | 1,090 | 1,100 |
+
+[A closer comparison](nvme.md#speed) found NVMe 2 to 7% slower than NBD in the second row. In the others, neither is measurably slower.
+
+[The guide](../docs/guide/nvme.md#when-a-gateway-fails) has the stalls when a gateway fails.
+
+### On a real disk
+
+Twelve unthrottled nodes shared one virtual disk under ext4. These are medians and ranges of three runs, with writes of 4 KiB, recorded in 8791c293. The goal was to be within a tenth of 6ad5a2e, which [kept no twin of a write](one-durable-step.md).
+
+| | 6ad5a2e | 8791c293 |
+|---|---|---|
+| One write at a time, p50 | 0.54 ms (0.52 to 0.58) | **0.71 ms** (0.66 to 0.76) |
+| One volume at depth 64, op/s | 34,400 (32,200 to 34,700) | 27,000 (26,000 to 28,400) |
+| Eight volumes at depth 256, op/s | 50,900 (48,400 to 51,300) | 48,500 (48,300 to 49,600) |
+
+### The API
+
+These are milliseconds for one client, as the median of 31 requests and the worst of them, with 30,000 volumes. It is one run, recorded in 4b0413b5, on 8 cores of a busy machine and with etcd in memory.
+[The journal](http-api.md#timings) has the other requests.
+
+| | Create | Snapshot | Clone a volume | Attach | Delete | A page of 100 |
+|---|---|---|---|---|---|---|
+| One cell | 6.8 (17) | 14.7 (28) | 32.9 (51) | 18.8 (47) | 12.8 (55) | 2.4 (6) |
+| Two cells | 46.1 (55) | 23.1 (32) | 142 (182) | 30.2 (52) | 67.7 (106) | 3.9 (8) |
+
+Creation and deletion in two cells are from a later run, recorded in 8a53222d, with a faster directory. Cloning a volume was not timed again, but cloning a snapshot then took 58.3 (94).
+
+With 3,000 volumes under load, a scrape of the metrics takes 23 ms and `weir status` 13 ms. Those are [medians of 40](watching.md), recorded in 60630fda.
+
+### Checks that only earlier builds have run
+
+Much has changed since 531475d ran [smaller versions of the main job](earlier-figures.md#the-main-job-at-531475d) and [the other timed checks](earlier-figures.md#other-checks-at-531475d).
+`garbage-and-loss` **failed** then, with a write p99 of 631 ms, and [failed again](audit.md) later, on eight cores. `thousand` [passed](leases-on-nodes.md) a later run on a quiet machine, with a read p99 of 2.8 ms.
+
+[What snapshots and clones cost](snapshot-runs.md) was measured apart.
+
+### Commands
+
+These are the outside judge's, and are run from the checkout after `cargo build --release`:
+
+    scenario NAME --under /dev/shm --json figures.json
+    replay vm
+    peers/compare
+    peers/compare --against OLDER-BINARY
+
+`peers/compare` runs two systems at a time. For the table of four, a short script called its functions for each in turn.

@@ -2,7 +2,7 @@
 <!-- Volumes: the roofline of a full cell, and deleting copies before they are destaged -->
 
 After [two attempts](nearly-full-cells.md), `full-cell` carried at most 1,698 of its 1,800 writes a second. It now carries all of them.
-**The largest gain came from deleting a log's copies while they are still in the journals.** [The reference](../docs/reference/performance.md#full-cells-and-streams) has the runs as written.
+**The largest gain came from deleting a log's copies while they are still in the journals.** [The reference](earlier-figures.md#full-cells-and-streams) has the runs as written.
 
 A temporary patch added up each spindle's time by kind of request, sampled the controller's room ten times a second, and gave each change a switch.
 Each figure below is one run on real processes. Most are 15 to 35 s long and begin 45 to 65 s into the load, which is its hardest part: the garbage still lies evenly in all extents.

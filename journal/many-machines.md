@@ -312,7 +312,7 @@ It does. The hosts withheld 5 to 7 of the 64 cores, and no answer was wrong. The
 
 Sixteen machines are within about a point of the echo. The question left is whether Harrowgate's own size is too, where seven volumes have 12,000 op/s and each gateway talks to four times as many nodes. No smaller cluster has that load.
 
-It is. [The figures](../docs/reference/scale.md#harrowgate-on-64-machines) are of three runs of each build, in turn. The three smallest machines also had the controllers and etcd.
+It is. [The figures](../docs/reference/scale.md#the-main-job-on-separate-machines) are of three runs of each build, in turn. The three smallest machines also had the controllers and etcd.
 
 | | New | 21f389c9 |
 |---|---|---|

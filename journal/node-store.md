@@ -162,3 +162,90 @@ every segment of its journal written, one slot at a time. Its cache is empty. On
 So the store takes 1.3 MiB for each TB beyond an empty node at the usual size of piece. With pieces of 16 MiB it takes 7, and a full cache's index on top of that
 would exceed the budget of 16. An earlier form of this benchmark left its 2.7 million pieces unsealed, and took 84 s, because the journal then holds all their records too.
 A real node has a few thousand unsealed pieces at most.
+
+## The format's finer rules at version 11
+
+A device without a label is blank if its first and last MiB are zeros, and with another size the last MiB of that too. Any other is formatted only if the operator allows it.
+A blank one is formatted when the controller does not know the node's name, or on [an operator's command](../docs/guide/operations.md#late-disks-and-blank-ones). Devices are formatted one at a time, and one that has the label of another is left alone.
+
+From version 9 on, a frame in the journal has the label's secret in the place of the identity. All frames of a segment are marked as its first is.
+An **end mark** is a frame with the secret and the sequence 0. Each segment from before the secret gets one behind its last frame, where a scan then stops. Once such a segment
+has been emptied, another replaces the start of its first frame, and the segment is empty whatever its summary says.
+
+| Structure | Its fields, in order |
+|---|---|
+| Header in the journal | Sequence; the first sequence not known to be durable; metadata versions; optional membership; changes, each with its spindle; runs of slots (piece, first index, count). From version 9 on, the record of an unsealed piece with slots in the journal comes with a run of none, whose first index is the piece's length. From version 10 on, a frame that has a twin ends with its own offset |
+| Header in a table | Generation; whether it is a snapshot; the journal's sequence that it covers; metadata versions; optional membership; changes; from version 10 on, how many later frames were being written or had failed |
+| Summary of a segment | First and last sequence; first not known to be durable; end; metadata versions; optional membership; changes with their sequences; runs with their addresses |
+| Change | 0 and a record, or 1 and the piece that is deleted |
+| Record | Piece; version; capacity; destaged slots; sealed; damaged; rewriting; spans (first page, pages); from version 9 on, a field that is now left empty, and whether it was sealed, or until then damaged, without getting shorter |
+| Metadata versions | Revision; the newest metadata version from a controller; up to four others that no controller has validated yet; the cluster's version; from version 9 on, a field that is now left empty |
+| Membership | Revision; members (identity, path, flash or not, size, draining, sequence that its table covers or, from version 9 on, after which the journal moved to it, and from version 9 on two checksums of a file's mount, which only that version uses, and the incarnation that moved the journal off it); from version 10 on, how often commands have changed the members; the journal's device; up to 128 incarnations, back to the last loss of a device; from version 10 on, those of them that open extents may name, which are dropped last; whether a secret has been used; from version 11 on, up to 64 open pieces that were given up with a spindle |
+
+**A segment** is filled with frames from its start. A commit is one frame, and more only where it reaches the end of a segment. A segment of
+256 KiB or more keeps its first 64th for a summary, which spares recovery from reading its slots. The summary is written once the segment is full, and is
+valid only while its first sequence is that of the segment's first frame, or that frame is gone and no later one is newer than the summary. If a segment gets none, the records of its unsealed pieces are logged again. A segment is reused once its slots have been destaged or moved, and its records are in their tables or have been logged again.
+The journal always holds the record of every piece that is unsealed or has slots in it.
+
+The node reads the whole copy at each start, and 1 MiB of it every 10 s. If a page is damaged, the node keeps its promise and reports no label. It then has no vote, and the leader writes the copy again.
+
+| Device | Its room | Its limit |
+|---|---|---|
+| Flash | The blocks before the twins, counted backwards. The cache gives them up as the copy grows, keeps what it has elsewhere, and takes back at a start what is no longer needed | Three quarters of the cache |
+| Spindle | The pages of up to eight sealed records, in the order of their identifiers, which lie in the highest 2^41. They are not listed as pieces | An eighth of the spindle, but at least 1 MiB and at most 8 GiB, as far as it has free pages |
+
+The copy may take half of its room: 4 MiB on a flash device of 13 MiB. It lies on flash, and moves to a spindle if the node has no flash that works, or if it outgrows the flash.
+It returns once it would take a third of the room there, and it leaves a disk that is drained. The node reports both limits, and the leader [keeps the metadata within them](../docs/design/recorders.md).
+A change that does not fit is refused as `Full`, and the node keeps the copy that it has.
+A node that has started without its journal takes no new pages of a spindle until that flash is back or has been removed.
+
+A start takes the highest promise on any device, and the copy with the highest label. The other rooms are then erased.
+
+| Operation | Steps, in order |
+|---|---|
+| An append, or a catch-up write to a short copy | One durable write to the journal, of the slots, changed records and metadata versions. If that is one frame of up to eight slots, its twin is written at the same time. Otherwise, or while the node [gathers appends](../docs/design/flash.md#wear), a receipt is written after it. A sector of the label is read after the write, beside any receipt. Reply |
+
+1. The node's identity is the one that most labels have, with all flash counting as one, and a tie going to the spindles. It takes the membership that has the highest revision, and the metadata versions of all devices,
+   but for copies that the same incarnation has since replaced, and that of a former journal.
+   If no device has a membership, the node starts only if it can read all of its disks.
+2. If the newest whole twin is no older than the journal's last frame, and its own frame is not whole, that frame is restored from it. The twin then counts as its receipt.
+   Each spindle is synced, and a page that differs from its copy in the spare page is restored. Each table is read. The journal's records that it does not cover are applied to it. Where two records claim a page, the table's wins.
+3. The journal's slots extend the pieces. If a slot is missing, an unsealed piece ends there, and a sealed one is marked as damaged.
+   An unsealed one is marked too if the slot cannot have been torn: a later frame or the receipt confirms its frame, a longer length has been logged, or its checksum is off by one bit. Each start skips a sequence number, so that its frames confirm no torn one.
+   If the receipt names a frame beyond the last, or the newest segment or one that it has just closed has a hole, the node vouches for no earlier piece.
+   A piece that has confirmed slots in a frame which no table covers, but no record, comes back empty and damaged.
+
+If a table has lost records, slots become live again in segments that had been freed. The journal can then start **overfull**, with no segment
+free for appends. Destaging still makes progress, by using the spare page. If no segment at all is free, the node reuses one that holds only
+records which their tables have too, and then logs those records again.
+
+### Disks that fail
+
+A device that fails a write is checked three times at once, and then every second. On a spindle, the check includes the pages whose write failed. Nothing on it is given up until an operator removes or
+replaces it. A blank device at its path is no replacement, since the real one may be late or not mounted yet. Until then, a gateway that fences a copy which may lie on it gets an error, so that it never
+mistakes the copy for a short one.
+
+| Device | While it is out of service | When it is given up |
+|---|---|---|
+| A spindle | Its pieces are listed as empty, so they are rebuilt elsewhere, and the node is smaller. If it can still be read, its pieces are moved instead. Its slots stay in the journal, and while they take over three quarters of it the node takes no appends | Its pieces are gone |
+| The journal's flash | The node takes no appends, but serves reads, seals and deletions, and puts unless it has started without the journal. After 10 s another flash device takes over, if the node has one and was running, but only once every slot has been destaged or its piece deleted, and every record is in its table | The slots that had not been destaged are gone. If the node was not running, so are the records of its last 3 s |
+| Other flash | Only the cache is smaller | |
+
+A journal that is drained moves on the same condition. Recovery ignores the old journal as soon as one device names the new, so the tables are written first.
+
+A device may also go back to an older state, as when it is restored from an image or ignores syncs:
+
+| What has gone back | Whether the node notices |
+|---|---|
+| A spindle or the journal, to before the last checkpoint | At its start, because each records how far the other had come |
+| A spindle, by less than that | Just after its start, when it reads back the slots that were written since the checkpoint |
+| The journal, by less than that | It does not. Its pieces are short or absent, like those of a node that was rolled back whole |
+
+### Threads
+
+One thread has all of a node's state. Others run its jobs, and move and check long transfers. While it is short of time, more of them submit its disk requests and serve its sockets, with their TLS. They come and go with the load. `--io-threads` limits the number of each kind.
+
+### Memory
+
+Each piece takes about 140 bytes of memory, and each slot in the journal about five.
+The write buffer keeps the newest 64 MiB of the journal's slots, so that destaging and compaction need not read them back.

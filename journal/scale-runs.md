@@ -262,3 +262,52 @@ No request failed, and none of 47,000 extents had two pieces on one machine, or 
    operator [keeps gateways to one cell](../docs/guide/cells.md#keeping-each-gateway-to-one-cell), one with many guests still talks to every node. On 250 VMs, that is what broke first.
 6. **The directory's volume list,** which lists all of a cell's names twice for each call that creates or deletes there.
 7. **Repair on a slow network.** It is paced by spindles, not by the network. On 64 VMs, 1 to 2% of reads were slow for as long as it ran, and more on slower ones, and at true size that is hours.
+
+## The page of release 0.3.1
+
+    cargo bench -p weir --bench true_size -- cell        # --nodes, --extent-mib, --percent-full
+    cargo bench -p weir --bench true_size -- long-steps  # rack, rack-alone, purge or commands
+    cargo bench -p weir --bench true_size -- gateway     # --volumes, --size, --nodes
+    cargo bench -p weir --bench true_size -- snapshot    # --size, --volumes, --rate
+    cargo run --release -p weir-node --example true_size -- 256
+    cargo run --release -p weir-cache --example full_cache
+    cargo run --release -p weir-sim --example aged_cell  # --full-percent, --skew, --volumes
+
+| | Measured |
+|---|---|
+| A cell with 1.3 million stripes, of which one volume has 800,000 (`-- long-steps commands --largest-volume 800000`) | The leader pauses for 0.05 s to open that volume, 0.12 s to give it a new policy, and 0.17 s to drain a largest node. Its death costs about 1 s |
+
+### A quarter of Harrowgate on 16 machines
+
+**The target of 1% is missed, and so it is by the network itself in most periods.** Each of 16 four-core VMs had a throttled node on tmpfs, and all but one a gateway and checked load. That one, with a 48 TB node, was cut off at 75,000 op/s.
+The busiest volumes had 12,000 op/s. The builds took turns on the same VMs, whose hosts withheld 5 to 6 of the 64 cores. Each row is one run, and no answer was wrong.
+
+| Build | Op/s carried | Reads over 10 ms: before, for 20 s from the cut, afterwards | Bare TCP echoes over 10 ms | Whole again | Stated bound |
+|---|---|---|---|---|---|
+| c95fa7c1, with f4ee0de4's change | 75,000 | **1.4, 2.1** and **1.8%** | 1.1, 3.1 and 1.9% | 35 s | 48 s |
+| | 75,000 | **2.0, 1.6** and **2.9%** | 0.9, 1.0 and 1.6% | 41 s | 54 s |
+| | 75,000 | **2.7, 2.5** and **1.4%** | 1.4, 1.4 and 0.5% | 28 s | 41 s |
+| 21f389c9 | 75,000 | **14, 20** and **14%** | 3.8, 3.0 and 1.8% | 43 s or more | 58 s |
+| | **74,200** | **27, 48** and **37%** | 3.7, 11 and 6.4% | 34 s | 45 s |
+| | **72,600** | **35, 49** and **48%** | 6.5, 11 and 10% | 43 s or more | 58 s |
+
+The newer build was at most 1.3 points above the echo. [The journal](many-machines.md#why-do-the-busiest-volumes-still-fall-behind) has the details.
+
+### Harrowgate on 64 machines
+
+**The whole load is carried, with fewer slow reads than the network has slow echoes. Both miss the target of 1%.** The same trial ran on 64 four-core VMs, with 3,000 volumes and 300,000 op/s.
+The hosts withheld 15 to 23 of the 256 cores. No answer was wrong, and every block was read back.
+
+| Build | Op/s carried | Reads over 10 ms: before, for 20 s from the cut, afterwards | Bare TCP echoes over 10 ms | Whole again | Stated bound |
+|---|---|---|---|---|---|
+| 9d0ffb28, with f4ee0de4's change | 300,000 | **1.7, 1.5** and **1.2%** | 3.9, 3.8 and 3.0% | 11 s | 15 s |
+| | 300,000 | **1.1, 1.1** and **1.2%** | 1.2, 2.3 and 3.2% | 10 s | 16 s |
+| | 300,000 | **4.7, 3.9** and **3.3%** | 4.8, 4.3 and 3.8% | 11 s | 16 s |
+| 21f389c9 | **274,700** | **41, 47** and **46%** | 2.8, 4.4 and 5.6% | 11 s | 16 s |
+| | **280,200** | **43, 46** and **44%** | 4.9, 6.3 and 5.4% | 11 s | 17 s |
+| | **267,300** | **49, 49** and **48%** | 9.4, 8.7 and 6.9% | 11 s | 16 s |
+
+Reads can beat the echo because gateways answered 96% of them from memory. Small volumes flatter that share. The VMs' traffic goes through tunnels, with a round trip of 2 ms, and their speeds vary.
+[The journal](many-machines.md#does-it-hold-on-64-machines) has the writes and the processor time.
+
+A node exchanges 2.6 kB a second with its controllers, [with 128 nodes as with 1,000](leases-on-nodes.md#at-a-thousand-nodes).
