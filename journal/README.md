@@ -138,6 +138,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [http-api](http-api.md): an API that passes its caller's name on, the roles, and how every request can be repeated
 - [launcher](launcher.md): a whole cluster on one machine
 - [leases-on-nodes](leases-on-nodes.md): recorders extend leases while no controller does, short leases, and a design for writes
+- [manual](manual.md): cutting the manual from 75,000 words to under 48,000, where the rest went, and what a newcomer's walk found
 - [metadata-secret](metadata-secret.md): the secret that seals the nodes' copy of the metadata, and the directory after a loss of every store
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role

@@ -83,6 +83,8 @@ And a request that waits for a page of the map does not look at its caller.
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/abandoned-writes.md), as it stood at release 0.4.0.
+
 An attachment tells Weir which connections belong to one client. When its write is refused, the owner holds a place for it: other writes of those bytes wait until it is back
 with its own, for 2 s at most. Under a cap that doubles each time it was too short, up to 16 s. So each gets its turn. `detach` returns once [the attachment can write no more](../docs/design/one-writer.md#attachments).
 It has the owner release the volume, so other clients may have to connect again.

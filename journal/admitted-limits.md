@@ -110,6 +110,8 @@ An independent review read each argument that no safe fix exists, at d50c1057, a
 
 ## Each limit's reason and tests
 
+This is the detail behind [the manual's page](../docs/reference/promises.md), as it stood at release 0.4.0.
+
 | Limit | Why | What to do |
 |---|---|---|
 | After a blackout, the cell waits for an absent recorder, and a volume for an absent node or disk that has its last writes. A recovery of the store waits for every recorder ([tests](../crates/testing/sim/tests/scenarios/takeovers/cold_starts.rs)) | The other disks may have gone back in time | Start the node, or run the `weir go-on` that status gives. `WEIR_AFTER_BLACKOUT=go-on` gives that word [in advance](../docs/guide/runbook.md#the-site-has-lost-power) |

@@ -59,6 +59,8 @@ Longer timeouts would have slowed every failover, and failed again at the next s
 
 ## The directory's rules in full
 
+This is the detail behind [the manual's page](../docs/guide/cells.md), as it stood at release 0.4.0.
+
 The directory records which cell each volume's name is in, and picks the cell for a new volume. Volumes take space only as they are
 written, so it picks the cell with the most free bytes for each byte that its volumes may yet write. It skips cells that do not
 answer within 700 ms. If no cell answers, it waits for up to 6 s more.

@@ -55,6 +55,8 @@ because new data is admitted a whole extent at a time and can overshoot.
 
 ## Finer rules of policies
 
+This is the detail behind [the manual's page](../docs/guide/volumes.md), as it stood at release 0.4.0.
+
 **A new policy** holds for every write that begins after the command has succeeded. The command waits until the volume's gateway has left its old
 extents, or has lost the volume. If that takes over 10 s, it fails and says so, the change goes on, and the command can be repeated. What is stored is converted in the background, behind clients and repair, and goes
 on after any restart. The volume's last writes need a gateway for that. `volume show` and `status` say how much is left, and until then that part is only as safe as it was. It includes the map that finds the

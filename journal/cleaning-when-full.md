@@ -100,6 +100,8 @@ We tried steeper curves, which are gentler at 0.7. With the fourth power the sim
 
 ## The last room, and the nodes' tables
 
+This is the detail behind [the manual's page](../docs/design/volumes.md), as it stood at release 0.4.0.
+
 A **checkpoint** writes the map's changed pages into the log, so that the next owner replays only what follows. The commit of it
 at the controller also deletes the extents of the log in which the map counts nothing live. If a count is found wrong, the gateway closes the
 volume and raises `broken_invariants`, and nothing is deleted by that map.

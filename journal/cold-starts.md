@@ -101,6 +101,8 @@ About forty scenarios expected such service unaided. They now give the word in a
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/recorders.md), as it stood at release 0.4.0.
+
 A start is **cold** if the recorders that have restarted or are silent could be a whole quorum. No process that has kept running need then know of the last change, and any number of disks may have gone back.
 So the leader waits for every recorder's answer. One that answers blank has been heard. The holders of [a dead gateway's notes](../docs/design/credit.md#ending-a-credit) are waited for in the same way, and so are the copies of an open log if none of their nodes has kept running.
 

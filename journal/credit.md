@@ -128,6 +128,8 @@ It still does not where the group would strand free space, as one does that goes
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/credit.md), as it stood at release 0.4.0.
+
 - **Groups** of nodes in distinct failure domains, each with so much room. They go round each other's domains, so that some outlast any one failure, or with three copies any two. In a large cell nearly all do. They go round fewer where that would strand free space.
 - A range of piece identifiers, and with credentials a key.
 - **Holders**, which are the [recorders](../docs/design/recorders.md) that could take appends when the credit was given or revised. They have the same quorums as recorders.

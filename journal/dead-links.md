@@ -75,6 +75,8 @@ one has a controller at an end, so that a way around always exists. Before repai
 
 ## The rules in short
 
+This is the detail behind [the manual's page](../docs/design/control-plane.md), as it stood at release 0.4.0.
+
 When a connection has been silent for 0.3 s although its server answers by another path, it moves to that path. Controllers relay for
 one another's callers. Nodes relay between gateways, from a gateway or the leader to a node, and for repair. A relay only copies bytes, so
 TLS runs from end to end. The connection moves back within seconds once the link works again, and status names those who use a relay.

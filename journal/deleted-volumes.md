@@ -49,6 +49,8 @@ exceed a quota by that one call.
 
 ## Finer rules of deletions, tenants and quotas
 
+This is the detail behind [the manual's page](../docs/guide/volumes.md), as it stood at release 0.4.0.
+
 Deleting is refused while a volume has snapshots. It is also refused while it is attached or has a client, unless `--force` is given.
 That first disconnects the clients, which takes up to 7 s if one of their gateways is silent. If the command is interrupted meanwhile, the volume may stay.
 `undelete` waits until no gateway can serve a client from before the deletion, which takes up to 7 s if one is silent.

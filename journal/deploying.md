@@ -78,6 +78,8 @@ not even in almost two minutes without a majority of etcd. The directory's unit 
 
 ## Finer rules of labels and names
 
+This is the detail behind [the manual's page](../docs/guide/operations.md), as it stood at release 0.4.0.
+
 By default, nodes with the same `--machine` are one failure domain, and a node without that label belongs to the machine of the other members at its address, or else is its own. Loopback does not count as an address. For a trial on one machine, give the controller `--failure-domain node`. The package labels every node. With eight racks or more, give each
 bundle its `--rack`, and add `--failure-domain rack` to `CONTROLLER_FLAGS`. Choose before storing data if you can. A node is turned away if it lacks the label of a level that you have chosen,
 or if its label differs from another node's only in case or spaces.

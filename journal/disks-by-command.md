@@ -66,6 +66,8 @@ A cell of 21f389c9 with two nodes in doubt beneath late mounts was upgraded, onc
 
 ## Finer rules of disks
 
+This is the detail behind [the manual's page](../docs/guide/operations.md), as it stood at release 0.4.0.
+
 A disk fails alone, and its node stays up. It counts as dead when it fails writes or all reads, or completes no write or no read for 30 s. It is checked every
 second, and is used again if it recovers, or comes back at its path as a new device. It must show its label first: one that comes back empty, or as another disk, stays failed and is not written.
 If it comes back with an older state of its contents, what it lacks is rebuilt.

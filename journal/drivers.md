@@ -29,6 +29,8 @@ so deactivating left it connected. A disk now counts as in use only if it stays 
 
 ## Finer rules of the Cinder driver
 
+This is the detail behind [the manual's page](../docs/guide/openstack.md), as it stood at release 0.4.0.
+
 A retype changes the policy and the caps in place. One to or from multi-attach needs `--migration-policy on-demand`, and copies the volume, zeros too.
 Without that flag it fails, and Cinder may show the volume as multi-attach all the same. A second guest is then refused.
 

@@ -400,6 +400,8 @@ Space in use, garbage included, was 3,656 MiB after six minutes, and 3,717 to 3,
 
 ## What TLS cost at cec8a378
 
+These were in [the manual](../docs/guide/security.md) until release 0.4.0.
+
 This is one volume of three copies under `weir bench`, on tmpfs, on a quiet 32-core VM without AVX-512. The figures are the medians of [three runs](#one-volume).
 
 | | TLS on every hop, with signed slots |
@@ -411,6 +413,8 @@ This is one volume of three copies under `weir bench`, on tmpfs, on a quiet 32-c
 When [an earlier build](earlier-figures.md#one-volume-before-its-loop-had-relief) ran these loads both ways, TLS halved the first two and took a third off the last.
 
 ## The page of release 0.3.1
+
+These were in [the manual](../docs/reference/performance.md) until release 0.4.0.
 
 Most loads come from an outside judge that checks every answer, and that is not in this repository. `weir bench` makes [similar ones](../docs/reference/bench.md).
 Unless a section says otherwise, the whole cluster and its load shared one VM with 32 cores of an AMD EPYC, which ran nothing else, and the nodes' disks were files on tmpfs. The VM's host had other tenants, so **the figures are noisy.**

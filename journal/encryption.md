@@ -114,6 +114,8 @@ None.
 
 ## Finer rules of the root key and of erasure
 
+This is the detail behind [the manual's page](../docs/guide/security.md), as it stood at release 0.4.0.
+
 The store, its backups and the nodes' copies have the keys of volumes, backup targets and remotes only under the **root key**, which is in none of them. **Without it, all data is lost.**
 A controller that lacks it stops, and names the key. So a cell that has encrypted data cannot go back to running without credentials.
 

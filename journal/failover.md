@@ -129,6 +129,8 @@ One false alarm turned up too. A takeover that had to wait fenced its empty exte
 
 ## Every failure and time-out
 
+This is the detail behind [the manual's page](../docs/design/fault-model.md), as it stood at release 0.4.0.
+
 | Failure | What happens |
 |---|---|
 | The leader crashes | A standby takes over at its next ping. It pings every 0.1 s |

@@ -30,6 +30,8 @@ Nodes count their cached slots by the piece, and send 256 pieces with each heart
 
 ## The rules in short
 
+This is the detail behind [the manual's page](../docs/design/flash.md), as it stood at release 0.4.0.
+
 A volume of class `never` sends no hints, so nothing of it is cached. The slots of an `always` volume are marked as **kept**: they evict any others, and nothing evicts them.
 
 Its owner goes round its map at least every 15 minutes, and asks the nodes to keep what is live. A mark that is not renewed lapses within an hour. When a node

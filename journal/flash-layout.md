@@ -74,6 +74,8 @@ A full index of 2.4 TB takes 682 MiB. The rest of a 48 TB node, three seconds af
 
 ## The layout in short
 
+This is the detail behind [the manual's page](../docs/design/flash.md), as it stood at release 0.4.0.
+
 Each flash device has a cache of its own, in the region that the journal leaves. A piece is cached on one of them, chosen by
 a hash that is weighted by their sizes.
 

@@ -118,6 +118,8 @@ then went on promoting long after it should have settled: 9% of the bytes that i
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/flash.md), as it stood at release 0.4.0.
+
 Anything that is offered may take free space. Once the cache is full, new data must evict a **victim**, which is drawn
 from the coldest 3% of the cache. Whether it may depends on where it comes from:
 

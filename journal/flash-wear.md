@@ -62,6 +62,8 @@ A database on a node that is busy with others does wait. That is the price of th
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/flash.md), as it stood at release 0.4.0.
+
 - A node that gets over 1,000 appends a second, not counting those of its busiest volume, gathers them for up to 3 ms so that they share a commit.
   It stops waiting once it has 64 slots, or appends of a third of its active volumes.
 - Blocks that are cached only because they were written must be paid for by reads, at eight for each block that is read.

@@ -47,6 +47,8 @@ We had assumed that an orderly restart never waits for the lease. In one of the 
 
 ## The pauses of a restart
 
+This is the detail behind [the manual's page](../docs/design/fault-model.md), as it stood at release 0.4.0.
+
 A gateway that is started again on the same machine does not wait for its old lease, if it has a lock file, as the unit and local clusters give it.
 Getting the lock proves that its predecessor is dead. Its guests pause for about 0.1 s in an orderly restart if its socket stays open, and for up to 1.6 s if not. After a crash they pause for as long as it takes to start and to recover their logs.
 It refuses to start while a predecessor is merely frozen. Do not clone a running gateway's machine together with its memory. See [the journal](gateway-restarts.md).

@@ -51,6 +51,8 @@ and only reads what that reports. It starts nothing that it was not asked to, so
 
 ## Long jobs in a local cluster
 
+This is the detail behind [the manual's page](../docs/guide/operations.md), as it stood at release 0.4.0.
+
 Long jobs go on if the command that began them is interrupted or killed. Drains, scrubs and rebalancing belong to the
 controller, and `weir status` shows how far they are. `weir restart` and `weir node replace` run in a process of their own:
 the same command follows one that is under way, `logs/restart.log` and `logs/replace-n3.log` say how it ended, and

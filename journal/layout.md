@@ -63,6 +63,8 @@ One stream's writes are in [their own entry](one-stream.md#one-stream-of-writes)
 
 ## The supporting crates, and what each role keeps
 
+This is the detail behind [the manual's page](../docs/design/architecture.md), as it stood at release 0.4.0.
+
 | Role | What it keeps durably | What it rebuilds after a restart |
 |---|---|---|
 | Controller | In the [store](../docs/design/metadata-store.md): nodes, sessions, extents and volumes. On its own disk: which store it has led | Which pieces are good, the space map and the jobs |

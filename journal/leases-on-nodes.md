@@ -125,6 +125,8 @@ What fits as it is: the roll, the roster in each call, the recall, the drop of t
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/control-plane.md), as it stood at release 0.4.0.
+
 A gateway holds one lease in each cell, for all the volumes that it owns there. It renews the lease every 0.4 s, and checks it before it answers a read.
 Writes need no clock, because the next owner fences the nodes. It also forwards only under that lease, and serves each client only under the session in which the
 client's volume was looked up. So the end of a session is the end of all its clients, which [evictions](../docs/design/one-writer.md#attachments) rely on.

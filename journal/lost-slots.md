@@ -113,6 +113,8 @@ If the only other copy has rotted, a read gets EIO while a node is lost, where i
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/repair.md), as it stood at release 0.4.0.
+
 A slot is **damaged** if it fails its checksum, or lies on a sector that keeps giving read errors while the rest of its disk answers. Whoever meets it, its node has the piece rebuilt.
 A disk that answers no read has failed, and its slots are only away.
 

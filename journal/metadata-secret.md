@@ -43,6 +43,8 @@ Keeping to the store only from the next renewal left a moment in which another c
 
 ## Where the secret is kept
 
+This is the detail behind [the manual's page](../docs/guide/security.md), as it stood at release 0.4.0.
+
 Controllers share their secrets through the store, and each saves them in `kept-secrets-CELL`, beside `kept-crl.pem`. Credentials from release 0.2.0 hold none, so those controllers make their own.
 It outlives etcd as long as one of them keeps that file. Renew a controller's credentials, and it outlives them too.
 

@@ -71,6 +71,8 @@ unfinished batch left in place; trimming one entry too many.
 
 ## The flags of etcd
 
+This is the detail behind [the manual's page](../docs/design/metadata-store.md), as it stood at release 0.4.0.
+
 | Flag | Why |
 |---|---|
 | `--heartbeat-interval=50 --election-timeout=1200` | Commits wait for an election when etcd's leader fails. But a member answers nothing while it syncs, so with a shorter timeout, disks that take a second leave etcd with no leader at all |
@@ -79,6 +81,8 @@ unfinished batch left in place; trimming one entry too many.
 | `--quota-backend-bytes=4294967296` | Room for a full cell, with slack |
 
 ## The records' fields at version 11
+
+This is the detail behind [the manual's page](../docs/reference/formats/metadata.md), as it stood at release 0.4.0.
 
 | Key | Describes | Fields |
 |---|---|---|

@@ -123,6 +123,8 @@ wait while every copy is late in an overload, and open the replacement while the
 
 ## Finer rules of caps
 
+This is the detail behind [the manual's page](../docs/guide/volumes.md), as it stood at release 0.4.0.
+
 **Caps** hold for all of a volume's clients together, through whichever gateways, and take effect on open connections.
 Requests over a cap wait their turn and never fail. A rested volume may burst by a tenth of a second's worth, and a larger request waits for the rest. A trim
 counts as a request with no bytes. A limit that is left out of `cap` stays as it is, and `none` lifts it.

@@ -165,6 +165,8 @@ A real node has a few thousand unsealed pieces at most.
 
 ## The format's finer rules at version 11
 
+This is the detail behind [the manual's page](../docs/reference/formats/node.md), as it stood at release 0.4.0.
+
 A device without a label is blank if its first and last MiB are zeros, and with another size the last MiB of that too. Any other is formatted only if the operator allows it.
 A blank one is formatted when the controller does not know the node's name, or on [an operator's command](../docs/guide/operations.md#late-disks-and-blank-ones). Devices are formatted one at a time, and one that has the label of another is left alone.
 

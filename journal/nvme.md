@@ -158,6 +158,8 @@ TLS with pre-shared keys came later, and has [its own entry](nvme-tls.md).
 
 ## Finer rules for hosts
 
+This is the detail behind [the manual's page](../docs/guide/nvme.md), as it stood at release 0.4.0.
+
 A gateway that listens on all addresses tells hosts the one from which it reaches the first of those networks, or else its machine's name.
 
 To take the disk away, run `nvme disconnect -n NQN`, and then `weir volume detach`. A host whose attachment has ended is told not to connect again. Linux 6.12 then deletes the disk. Linux 6.1 keeps trying, and is shown at its second try that the disk is gone. If a gateway has restarted in between, that disk's requests wait until `nvme disconnect`.

@@ -68,6 +68,8 @@ that had arrived after the directory gave up, and stayed. A mark now needs the p
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/one-writer.md), as it stood at release 0.4.0.
+
 Before the handshake of a connection that may write ends, its gateway tells the volume's owner. The writer there must then claim again before its next write.
 So if the writer writes after that handshake, the new connection is refused. If it does not, the new connection may take over, even if the owner has died meanwhile.
 

@@ -58,6 +58,8 @@ The helper of `real::api` and the audit's caller now send a change again with th
 
 ## Finer rules of tags and guards
 
+This is the detail behind [the manual's page](../docs/guide/api.md), as it stood at release 0.4.0.
+
 A tag stands for a moment, so the tag of any answer serves for any change, at any server. Lists have one, and so does the 404 for a volume that is not there yet. A change's answer has the tag for your next change.
 Changes of different volumes never outdate each other's tags, and neither do clones of one source. A snapshot counts as a part of its volume, and a clone conflicts with a change of its source.
 

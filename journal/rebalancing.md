@@ -61,6 +61,8 @@ Now a node that holds under three quarters of its share is given pieces of the f
 
 ## Finer rules of moves and drains
 
+This is the detail behind [the manual's page](../docs/guide/operations.md), as it stood at release 0.4.0.
+
 - It starts when moves could gain 1% of what the cluster can hold, and makes only moves that gain.
 - With nothing to gain, it slowly gives a node old data until that has three quarters of its share, so that its disks share
   the load. This takes a tenth of the time of the node's spindles, and so a few days for a large one.

@@ -110,6 +110,8 @@ What is left takes an erased store, an erased controller, blank nodes in three d
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/recorders.md), as it stood at release 0.4.0.
+
 In a cell of fewer than three domains, each node counts as one. With one or two nodes, all must save.
 
 A recorder keeps its copy [in a room of its own](../docs/reference/formats/node.md), on flash if it has any. Nodes with under 2 GiB of flash are chosen only if no larger one is at hand. Once a copy has doubled, the leader writes a short one beside it, for one recorder at a time.

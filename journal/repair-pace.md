@@ -103,6 +103,8 @@ and 342 ms in the bad seconds of `long-rebuild`.
 
 ## The rule in full
 
+This is the detail behind [the manual's page](../docs/design/repair.md), as it stood at release 0.4.0.
+
 Repair is **urgent** if the extent could not lose another piece, as after one loss with 2 copies or 4+1. Two numbers keep
 clients from starving it:
 

@@ -78,6 +78,8 @@ A gateway's rewarming and slow recoveries read in repair's class, on purpose.
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/repair.md), as it stood at release 0.4.0.
+
 1. After 1.5 s of silence the node is **suspect**. It gets no new extents, and its extents count as degraded. Time in which
    the controller itself was too busy to listen is not counted. A node that sends heartbeats is suspect too if the controller's calls to it keep
    failing, even through other nodes, while those to most nodes succeed.

@@ -40,6 +40,8 @@ The crowded cell began to narrow its stripes, but we did not check that it finis
 
 ## What cannot be told apart, in full
 
+This is the detail behind [the manual's page](../docs/design/fault-model.md), as it stood at release 0.4.0.
+
 Recorders that an operator has given up while they were only frozen or cut off do not know that. Suppose that they return, all the others are silent, and the store and the controllers' state have gone back to before that word.
 Weir waits if the silent ones could have all copies of a write. If they are fewer, this looks like dead nodes within the policy, and the commands since the word are forgotten. So stop a node before you give it up.
 

@@ -89,6 +89,8 @@ That is calculation, and has not been measured.
 
 ## The rules in full
 
+This is the detail behind [the manual's page](../docs/design/flash.md), as it stood at release 0.4.0.
+
 1. As soon as a gateway stops reading from a node, it lists the hot blocks that it was reading there. It groups them into
    stretches of 1 MiB of a piece, since each stretch takes one seek.
 2. It asks each stretch's **substitute** to cache them. The substitute is the node of the next copy or, for a stripe, one of

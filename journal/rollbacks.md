@@ -35,6 +35,8 @@ forgotten would then stop every attachment after each failover. [The docs](../do
 
 ## Finer rules of recoveries and restores
 
+This is the detail behind [the manual's page](../docs/design/metadata-store.md), as it stood at release 0.4.0.
+
 | It says | What to do |
 |---|---|
 | Waiting for nodes that have a copy | Start the nodes. With credentials, see that a controller has [the secret](../docs/guide/security.md#the-metadatas-secret) |

@@ -265,6 +265,8 @@ No request failed, and none of 47,000 extents had two pieces on one machine, or 
 
 ## The page of release 0.3.1
 
+These were in [the manual](../docs/reference/scale.md) until release 0.4.0.
+
     cargo bench -p weir --bench true_size -- cell        # --nodes, --extent-mib, --percent-full
     cargo bench -p weir --bench true_size -- long-steps  # rack, rack-alone, purge or commands
     cargo bench -p weir --bench true_size -- gateway     # --volumes, --size, --nodes

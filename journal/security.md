@@ -92,6 +92,8 @@ Nothing warned before a certificate ran out, and a new one took a restart. Now a
 
 ## Every bound
 
+This is the detail behind [the manual's page](../docs/guide/security.md), as it stood at release 0.4.0.
+
 | What | Bound | On reaching it |
 |---|---|---|
 | Unfinished handshakes | 4,096 for NBD and NVMe together, and 4,096 for calls; 60 s and 10 s each; 16 KiB of TLS | The address with the most loses its oldest |
@@ -116,6 +118,8 @@ it is being logged or forwarded. A reply may keep the larger buffer that it was 
 can hold about half a MiB in buffers, and what the kernel gives its socket, and each handshake one answer, such as the list of its tenant's volumes. Allow a gateway 65,536 open files.
 
 ## Finer rules of certificates and roles
+
+This is the detail behind [the manual's page](../docs/guide/security.md), as it stood at release 0.4.0.
 
 Run each etcd member through `weir etcd`, as the package does. It adds the flags for TLS, and those that keep out every certificate but a controller's, an operator's and a member's.
 It also gives etcd its own copy of the revocation list, as DER, which etcd needs from 3.6 on. A small process beside etcd keeps that copy.

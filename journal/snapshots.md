@@ -94,6 +94,8 @@ forced deletion arrives, the cell declines that part, and the directory takes it
 
 ## Room for trims of shared blocks
 
+This is the detail behind [the manual's page](../docs/guide/snapshots.md), as it stood at release 0.4.0.
+
 **The first overwrite of a block that a snapshot holds takes new space.** A full cell refuses it, as it refuses a new block. It also refuses
 new snapshots and clones, and so may a cell that is full but for the volume's garbage, up to the moment at which the snapshot is taken. A trim or a zeroing of a part of such a block is a first overwrite too.
 
@@ -102,6 +104,8 @@ A snapshot or a clone is refused if the cell cannot keep that room for it, and s
 in a cell that an older release has filled. Such trims then stop before they take the room of overwrites, and are refused if that lasts for 5 s, or after a minute in which the room has come and gone. Reading, rolling back and deleting need no room.
 
 ## Keepers and heirs
+
+This is the detail behind [the manual's page](../docs/design/volumes.md), as it stood at release 0.4.0.
 
 Snapshots and volumes form a tree of **versions**. Every extent has one **keeper**, which is the oldest version that can refer to it, and
 only the keeper flushes, merges or deletes it. No rectangle crosses a cut.

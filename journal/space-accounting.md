@@ -123,6 +123,8 @@ took 20 to 27 µs, on a machine with a load of 70 on 32 cores.
 
 ## Finer rules of reservations
 
+This is the detail behind [the manual's page](../docs/guide/volumes.md), as it stood at release 0.4.0.
+
 changes, and it is safe for a day after each nightly snapshot. A smaller reservation is counted to within some percent, and does nothing for a volume that keeps more than that itself.
 
 What is reserved and unused is not free, and shows as reserve in status. It is counted as copies, with 5% more. A trim of striped data frees less than that, so in a full cell new writes to those blocks may wait for a flush. The command is refused if the cell lacks the room. So is a

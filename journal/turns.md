@@ -154,6 +154,8 @@ The two other tests of relief now pass a load. The test of spare blocks allows a
 
 ## How threads rest
 
+This is the detail behind [the manual's page](../docs/design/architecture.md), as it stood at release 0.4.0.
+
 A node, a controller and a directory each decide on one thread, and leave most work on over 256 KiB to a pool, whose threads make way for them.
 A node runs its jobs on one more thread. A gateway's main
 thread has the handshakes and the leases. Its **shards** are further threads, each of which serves some volumes with connections of

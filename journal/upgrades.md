@@ -55,6 +55,8 @@ be kept applying, and a second build of the workspace: 7 minutes of processor ti
 
 ## What refuses which release
 
+This is the detail behind [the manual's page](../docs/guide/upgrading.md), as it stood at release 0.4.0.
+
 | Who | What happens |
 |---|---|
 | An old controller or directory process, after the finish | It stops before it can take over, and writes no record |
@@ -70,6 +72,8 @@ be kept applying, and a second build of the workspace: 7 minutes of processor ti
 `weir_cell_process_version`, and each process's own `weir_process_version`.
 
 ## Rarer changes
+
+This is the detail behind [the manual's page](../docs/design/changing-formats.md), as it stood at release 0.4.0.
 
 | In | It is |
 |---|---|

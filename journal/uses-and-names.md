@@ -78,12 +78,16 @@ A use keeps the name that its client has asked for. At first it kept only a flag
 
 ## Finer rules of evictions
 
+This is the detail behind [the manual's page](../docs/guide/volumes.md), as it stood at release 0.4.0.
+
 **`weir volume clients NAME`** lists the connections of a volume or a snapshot at every gateway, the clients that have gone [without a goodbye](../docs/design/uses.md), and the gateways that did not answer.
 **`weir volume evict NAME ID...`**, or `--all`, disconnects them, drops what they have queued, and ends their use of the volume. It returns once their gateways have confirmed it, or have lost their
 leases. A write that has been offered to the nodes cannot be dropped, so the command waits until that has ended too. If the nodes are out of reach for 10 s it fails, and
 `--all` then waits for the writes of every client that has gone. A gateway that has lost its lease disconnects all its clients in the cell. An evicted client may connect again, as QEMU does. To keep it from writing, give the volume to another with `attach --force`.
 
 ## The rules in full
+
+This is the detail behind [the manual's page](../docs/design/uses.md), as it stood at release 0.4.0.
 
 | A use ends with | Which uses |
 |---|---|

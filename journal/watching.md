@@ -105,6 +105,8 @@ The first version of the missing gateway's warning said that guests wait, althou
 
 ## Finer rules of the warnings and metrics
 
+This is the detail behind [the manual's page](../docs/guide/monitoring.md), as it stood at release 0.4.0.
+
 A **node** is ready once its inventory has been checked, while its disks work and a controller has welcomed it in
 the last 10 s. A **gateway** is ready while it has a lease, in any cell. A **controller** or **directory** is ready
 while it is active, or stands by and keeps up with its store.

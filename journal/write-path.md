@@ -120,6 +120,8 @@ A node's user space is now about a seventh of its time for a MiB, and most of th
 
 ## The rules of a session and a write
 
+This is the detail behind [the manual's page](../docs/design/volumes.md), as it stood at release 0.4.0.
+
 A client has one **session**, which may have 64 MiB or 4,096 requests under way. An NBD connection has one queue, and an NVMe
 path up to four. The requests that a queue has in one turn of its thread form a **batch**, whose small writes share one append.
 
