@@ -65,6 +65,11 @@ A tight cell still makes such stripes, since writes would otherwise stop, so it 
 
 **The tests** are `scenarios/space/narrowing.rs`.
 
+## The offer while stripes are narrowed
+
+Each job under way counted twice, as its new pieces and in the room that is kept for all narrowings. In a tiny cell status therefore offered nothing in 4 seeds of 8. Counting it once showed that the offer was also too exact:
+its last extent was refused in 4 seeds of 16. The offer now leaves room for one long piece, and is taken in all of 32.
+
 ## Tests that were replaced
 
 `cold_data_becomes_stripes_that_survive_the_loss_of_two_nodes` keeps its name, and has nine nodes in place of eight. It destroys two nodes, and then two more of one stripe to see that the rebuilt pieces are right. On the six that eight would leave, that stripe now becomes copies.

@@ -54,3 +54,11 @@ These changes are listed by their author, and are not part of the review above. 
 | `no_change_is_made_without_a_tag…` | It had no valid bodies for the routes of backups and compression | It has them |
 
 `a_plan_is_what_an_empty_cluster_of_those_nodes_offers` is unchanged. It found that `weir plan` promised 2.8% too much for small nodes, since it kept no room for indexes. The plan now calls the controller's rule.
+
+## Scenes that depended on their seed
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `a_map_that_counts_too_little_…` | In 1 seed of 8 an early flush came before the write that exposes the wrong count | Early work is provoked only after that write. It passes in all of 16 |
+| `no_more_snapshots_are_taken_than_can_be_trimmed` | In 1 seed of 8 its trim left room for all the snapshots | It then trims in each of those volumes, and tries again with less room. It passes in all of 16 |
+| `helpers_get_outputs_only_while_spindles_have_time_to_spare` | A spindle may now have four open pieces, so eight nodes had time for all helpers | It has seven nodes |

@@ -38,7 +38,11 @@ impl SpaceAccounts {
         let writable = |copies: u8| {
             let mut level = *self.level(copies);
             level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
-            level.reachable_bytes += freed_raw_bytes / u64::from(copies);
+            // The room that is kept for narrowing includes what its jobs have taken. Their long pieces may not fit evenly.
+            let (twice_counted_bytes, uneven_bytes) =
+                if self.keeps_room_to_narrow() { (self.building_bytes, level.victim_bytes) } else { (0, 0) };
+            level.reachable_bytes += freed_raw_bytes.max(twice_counted_bytes) / u64::from(copies);
+            level.reachable_bytes = level.reachable_bytes.saturating_sub(uneven_bytes);
             if let Some((suspects @ [_, ..], extents)) = suspects {
                 let after = self.level_without(volumes, copies, suspects);
                 level.unstriping_bytes = level.unstriping_bytes.max(after.unstriping_bytes);

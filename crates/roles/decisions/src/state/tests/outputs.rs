@@ -267,7 +267,8 @@ fn a_late_call_opens_no_output_and_a_newer_one_deletes_the_last() {
 
 #[test]
 fn helpers_get_outputs_only_while_spindles_have_time_to_spare() {
-    let (mut rig, _, head) = attached();
+    let mut rig = Rig::new(&[64; 7]);
+    let (_, head) = rig.attach(striped(3));
     let rectangle = all_keys_of(&rig.write_and_commit(head, 1));
     let call = rig.output_call(head, rectangle);
     let mut has_output = |nth| rig.output_for(&OpenOutput { worker: Worker(nth), ..call.clone() }).is_some();

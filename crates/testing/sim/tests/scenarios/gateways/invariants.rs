@@ -53,10 +53,11 @@ fn a_map_that_counts_too_little_closes_its_own_volume_and_deletes_nothing() {
     let neighbour = cluster.attach(&sound, 1);
     neighbour.write(0..16);
     cluster.world.expect_bugs();
-    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
     // Now the count of extent 1 is zero, though block 1 is still there.
     let second = connect(1);
     cluster.wait("a write", second.write(0, vec![8; BLOCK_BYTES].into())).unwrap();
+    // An earlier flush would move both blocks, and so mend the count.
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
     cluster.world.run_for(30 * SECOND);
 
     assert!(cluster.world.reported_bugs()[0].starts_with("volume broken:"));
