@@ -164,6 +164,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [breaking-recovery](breaking-recovery.md): lost stores together with lost disks on real processes, and the four bugs that this found
 - [build-loop](build-loop.md): two profiles, one runner, and the last release's own program in the tests of upgrades
 - [check-of-0.4.0](check-of-0.4.0.md): what two independent testers found in 0.4.0, what held, and what was not tried
+- [check-of-merges-and-moves](check-of-merges-and-moves.md): what an independent tester found in parallel merges, classes of flash, repair's schedule, moves and upgrades, and what held
 - [check-of-sorted-runs](check-of-sorted-runs.md): what an independent tester found in sorted runs, encryption and backups, what held, and which replaced tests are less strict
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [flakes](flakes.md): tests that failed now and then, and the races behind them

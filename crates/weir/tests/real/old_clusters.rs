@@ -1,4 +1,4 @@
-//! A cluster that earlier releases have left on its disks. `scripts/store-old-cluster` made it, and says what it holds.
+//! Clusters that earlier releases have left on their disks. `scripts/store-old-cluster` made them, and says what they hold.
 
 use std::fs;
 use std::process::Command;
@@ -10,14 +10,19 @@ use weir_core::size::MIB;
 use crate::support::{Cluster, eventually, items, succeed};
 use crate::upgrades::{THIS_RELEASE, checksums_under, last_release, log_of};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples/old-cluster.tar.xz");
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples");
 
-/// Unpacks the cluster as it was at that version, and moves it to a loopback address of its own.
+/// Unpacks the cluster that 0.1.0 began, as it was at that version.
 fn unpack(version: u8) -> Cluster {
-    let cluster = Cluster::unstarted("");
+    unpack_folder("old-cluster", &format!("version-{version}"))
+}
+
+/// The cluster is moved to a loopback address of its own.
+fn unpack_folder(archive: &str, folder: &str) -> Cluster {
+    let (cluster, archive) = (Cluster::unstarted(""), format!("{SAMPLES}/{archive}.tar.xz"));
     let mut tar = Command::new("tar");
-    tar.args(["--extract", "--strip-components=1", "--no-same-owner", "--file", ARCHIVE, "--directory"]);
-    succeed(tar.arg(cluster.path("")).arg(format!("version-{version}")));
+    tar.args(["--extract", "--strip-components=1", "--no-same-owner", "--file", &archive, "--directory"]);
+    succeed(tar.arg(cluster.path("")).arg(folder));
     let [a, b, c, _] = weir_core::checksum(cluster.path("").as_os_str().as_encoded_bytes()).to_le_bytes();
     change_manifest(&cluster, |manifest| {
         let address = format!("127.{}.{b}.{}", a.max(1), c.clamp(1, 254));
@@ -95,6 +100,33 @@ fn what_the_first_three_releases_wrote_opens_whole_with_its_store_or_from_the_no
         cluster.run("up --detach");
         cluster.run("volume undelete deleted");
         assert_matches_its_images(&cluster);
+        assert_outlasts_a_crash_and_a_loss(&cluster);
+    }
+}
+
+#[test]
+fn a_cluster_that_0_3_1_began_keeps_its_data_its_settings_and_its_attachment_through_the_upgrade() {
+    for keeps_store in [true, false] {
+        let cluster = unpack_folder("cluster-of-0.3.1", "0.3.1");
+        if !keeps_store {
+            fs::remove_dir_all(cluster.path("cluster/c0")).unwrap();
+        }
+        cluster.run("up --detach");
+        cluster.run("volume undelete deleted");
+        assert_matches_its_images(&cluster);
+        finish_upgrade(&cluster);
+        cluster.await_status("all is in sorted runs", |status| status["unsorted_bytes"] == 0);
+
+        let shown = |name: &str| cluster.json(&format!("volume show {name}"));
+        assert_eq!(shown("mirrored")["caps"]["ops_per_second"], 5000);
+        assert_eq!(shown("clone")["reserved_bytes"], 4 * MIB);
+        assert_eq!(shown("attached")["tenant"], "acme");
+        let export = fs::read_to_string(cluster.path("attachment")).unwrap();
+        let read = cluster.attach("g0", &export, async |client| {
+            client.write(0, vec![16; 512].into()).await?;
+            client.read(0, 1024).await
+        });
+        assert!(read.unwrap() == [[16; 512], [15; 512]].concat());
         assert_outlasts_a_crash_and_a_loss(&cluster);
     }
 }
