@@ -61,7 +61,10 @@ impl SpaceMap {
 
     /// Whether a new extent may go on exactly these nodes.
     pub fn admit(&self, nodes: &[NodeId], piece_bytes: u64, mode: Mode) -> Result<(), Refusal> {
-        self.admit_change(WhatIf { taking: nodes, piece_bytes, ..WhatIf::default() }, mode)
+        self.admit_change(
+            &Headroom::new(self, WhatIf { taking: nodes, piece_bytes, ..WhatIf::default() }),
+            mode,
+        )
     }
 
     /// Returns a key for comparing placements. The greater leaves more of the headroom, and then more room
@@ -71,8 +74,8 @@ impl SpaceMap {
         (Reverse(after.deficit_bytes()), schemes.iter().map(|&scheme| after.free_bytes(scheme)).min())
     }
 
-    fn admit_change(&self, change: WhatIf, mode: Mode) -> Result<(), Refusal> {
-        let WhatIf { taking, piece_bytes, .. } = change;
+    fn admit_change(&self, after: &Headroom, mode: Mode) -> Result<(), Refusal> {
+        let change @ WhatIf { taking, piece_bytes, .. } = after.change;
         let needed = taking.len();
         let count = |bytes| {
             (0..needed).filter(|&at| self.can_take_in(mode, taking[at], bytes, &taking[..at])).count()
@@ -86,17 +89,26 @@ impl SpaceMap {
             _ => {}
         }
         let before_switch = change.retired.map(|_| WhatIf { transient: true, retired: None, ..change });
-        let stages = before_switch.into_iter().chain([change]);
-        match stages.map(|stage| Headroom::new(self, stage).deficit_bytes()).max() {
-            Some(short_bytes @ 1..) => Err(Refusal::NoHeadroom { short_bytes }),
-            _ => Ok(()),
+        let short_before = before_switch.map_or(0, |stage| Headroom::new(self, stage).deficit_bytes());
+        match short_before.max(after.deficit_bytes()) {
+            0 => Ok(()),
+            short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
         }
     }
 
-    fn check_floors(&self, change: WhatIf, protected: &[ProtectedScheme]) -> Result<(), Refusal> {
+    fn check_floors(
+        &self,
+        now: &Headroom,
+        after: &Headroom,
+        protected: &[ProtectedScheme],
+    ) -> Result<(), Refusal> {
+        let deleted = Headroom::new(self, WhatIf { deleted: true, ..after.change });
         let is_breached = |&ProtectedScheme { scheme, floor_bytes }: &ProtectedScheme| {
-            let after = Headroom::new(self, WhatIf { deleted: true, ..change }).free_bytes(scheme);
-            after < floor_bytes.into() && after < Headroom::now(self).free_bytes(scheme)
+            let free_bytes = match after.change.retired {
+                Some(_) => deleted.free_bytes(scheme),
+                None => after.free_bytes(scheme),
+            };
+            free_bytes < floor_bytes.into() && free_bytes < now.free_bytes(scheme)
         };
         if protected.iter().any(is_breached) { Err(Refusal::UnderFloor) } else { Ok(()) }
     }
@@ -113,37 +125,38 @@ impl SpaceMap {
         self.check_domains(request, candidates.len())?;
 
         let base = WhatIf { piece_bytes, retired, ..WhatIf::default() };
-        // The level of the request's own scheme comes first.
-        let levels_after = |taking: &[NodeId]| -> SmallVec<[i128; 3]> {
-            let after = Headroom::new(self, WhatIf { taking, ..base });
-            let others =
-                protected.iter().map(|protected| protected.scheme.width()).filter(|&other| other != width);
-            [width].into_iter().chain(others).map(|width| after.bytes().level(width)).collect()
-        };
-        let admit = |taking: &[NodeId]| {
-            let change = WhatIf { taking, ..base };
-            self.admit_change(change, mode).and_then(|()| self.check_floors(change, protected))
+        let others =
+            protected.iter().map(|protected| protected.scheme.width()).filter(|&other| other != width);
+        let widths: SmallVec<[usize; 3]> = [width].into_iter().chain(others).collect();
+        let now = Headroom::now(self);
+        let admit = |after: &Headroom| {
+            self.admit_change(after, mode).and_then(|()| self.check_floors(&now, after, protected))
         };
 
         let freest = candidates.freest();
-        let levels_to_match = levels_after(&freest);
+        let after_freest = Headroom::new(self, WhatIf { taking: &freest, ..base });
         let capacity: i128 = self.members().map(|(_, account)| i128::from(account.capacity_bytes)).sum();
-        let shares = candidates.shares(levels_to_match[0] * width as i128 * AMPLE_ONE_IN > capacity);
+        let shares =
+            candidates.shares(after_freest.bytes().level(width) * width as i128 * AMPLE_ONE_IN > capacity);
 
         let mut wasteful = Vec::new();
         let mut draws = (0..MAX_DRAWS).map_while(|_| candidates.draw(&shares, rng));
         let drawn = draws.find(|nodes| {
-            if levels_after(nodes).iter().zip(&levels_to_match).any(|(level, to_match)| level < to_match) {
+            let after = Headroom::new(self, WhatIf { taking: nodes, ..base });
+            if widths.iter().any(|&width| after.bytes().level(width) < after_freest.bytes().level(width)) {
                 wasteful.push(nodes.clone());
                 return false;
             }
-            admit(nodes).is_ok()
+            admit(&after).is_ok()
         });
-        let mut nodes = match drawn.map_or_else(|| admit(&freest).map(|()| freest), Ok) {
+        let mut nodes = match drawn.map_or_else(|| admit(&after_freest).map(|()| freest.clone()), Ok) {
             Ok(nodes) => nodes,
             // On a nearly full cluster, the freest domains may be just those that too many extents already
             // share.
-            Err(refusal) => wasteful.into_iter().find(|nodes| admit(nodes).is_ok()).ok_or(refusal)?,
+            Err(refusal) => wasteful
+                .into_iter()
+                .find(|taking| admit(&Headroom::new(self, WhatIf { taking, ..base })).is_ok())
+                .ok_or(refusal)?,
         };
         nodes.shuffle(rng);
         Ok(nodes)

@@ -15,6 +15,7 @@
 //! The same must hold for the entries in the nodes' tables, of which each piece takes one. Where some nodes
 //! are short of entries and others of bytes, an entry counts only if its node has the bytes for an average piece.
 
+use std::cell::{OnceCell, RefCell};
 use std::cmp::Reverse;
 
 use smallvec::SmallVec;
@@ -32,6 +33,7 @@ const DEEP_FROM: usize = 9;
 const MAX_ROWS_PER_DEEP_SEARCH: usize = 64;
 /// A row that is not cached is counted from every set of nodes that has extents. This bounds the sets of a deep search.
 const MAX_SETS_PER_DEEP_SEARCH: usize = 500_000;
+const DOMAIN_BITS: u32 = 24;
 
 /// A hypothetical change to the space map.
 #[derive(Clone, Copy, Default)]
@@ -53,10 +55,14 @@ pub(crate) struct WhatIf<'a> {
     pub narrowing: Option<Narrowing>,
 }
 
-/// The slacks of a space map, as it is or as it would be.
+/// The slacks of a space map, as it is or as it would be. Each is worked out once, when it is first asked for.
 pub(crate) struct Headroom<'a> {
-    bytes: Slacks<'a>,
-    change: WhatIf<'a>,
+    space_map: &'a SpaceMap,
+    pub change: WhatIf<'a>,
+    bytes: OnceCell<Slacks<'a>>,
+    /// The slacks in entries, and the bytes that an entry is worth.
+    entries: OnceCell<Option<(Slacks<'a>, u64)>>,
+    deficit_bytes: OnceCell<u64>,
 }
 
 impl<'a> Headroom<'a> {
@@ -65,29 +71,46 @@ impl<'a> Headroom<'a> {
     }
 
     pub fn new(space_map: &'a SpaceMap, change: WhatIf<'a>) -> Self {
-        Self { bytes: Slacks::new(space_map, Unit::Bytes, change, None), change }
+        let (bytes, entries, deficit_bytes) = Default::default();
+        Self { space_map, change, bytes, entries, deficit_bytes }
     }
 
     /// Measures the slacks in entries, and gives the result as the bytes that they are worth.
     fn of_entries(&self, measure: impl Fn(&Slacks) -> i128) -> Option<i128> {
-        let space_map = self.bytes.space_map;
-        let (worth, average) = (space_map.bytes_per_entry()?, space_map.average_piece_if_entries_run_out());
-        let entries = Slacks::new(space_map, Unit::Entries, self.change, average);
-        Some(measure(&entries) * i128::from(worth.max(average.unwrap_or(0))))
+        let space_map = self.space_map;
+        let entries = self.entries.get_or_init(|| {
+            let (worth, average) =
+                (space_map.bytes_per_entry()?, space_map.average_piece_if_entries_run_out());
+            Some((
+                Slacks::new(space_map, Unit::Entries, self.change, average),
+                worth.max(average.unwrap_or(0)),
+            ))
+        });
+        entries.as_ref().map(|(entries, worth)| measure(entries) * i128::from(*worth))
     }
 
     /// Returns by how much the worst slack is negative.
     pub fn deficit_bytes(&self) -> u64 {
-        clamp(self.bytes.deficit().max(self.of_entries(|entries| entries.deficit()).unwrap_or(0)))
+        *self.deficit_bytes.get_or_init(|| {
+            clamp(self.bytes().deficit().max(self.of_entries(|entries| entries.deficit()).unwrap_or(0)))
+        })
     }
 
     /// Returns the lower of the two levels, in bytes of data. It is negative if the headroom is broken.
     pub fn free_bytes(&self, scheme: Scheme) -> i128 {
-        let kept_bytes =
-            self.change.narrowing.or(self.bytes.space_map.narrowing).map_or(0, |it| it.growth_bytes);
+        let kept_bytes = self.change.narrowing.or(self.space_map.narrowing).map_or(0, |it| it.growth_bytes);
         let by_bytes =
-            self.bytes.level(scheme.width()) - i128::from(kept_bytes.div_ceil(scheme.width() as u64));
+            self.bytes().level(scheme.width()) - i128::from(kept_bytes.div_ceil(scheme.width() as u64));
         (by_bytes * scheme.data_pieces() as i128).min(self.free_entry_bytes(scheme).unwrap_or(i128::MAX))
+    }
+
+    /// Returns the data that new extents of `scheme` can hold.
+    pub fn offered_bytes(&self, scheme: Scheme) -> u64 {
+        // The level looks only at sets as wide as the scheme. Wider extents may be short of room already.
+        if self.space_map.widest() > scheme.width() && self.deficit_bytes() > 0 {
+            return 0;
+        }
+        clamp(self.free_bytes(scheme))
     }
 
     /// Returns the level in entries alone, as the bytes of data that they are worth.
@@ -97,7 +120,7 @@ impl<'a> Headroom<'a> {
 
     /// The slacks in bytes alone, by which nodes are chosen.
     pub fn bytes(&self) -> &Slacks<'a> {
-        &self.bytes
+        self.bytes.get_or_init(|| Slacks::new(self.space_map, Unit::Bytes, self.change, None))
     }
 }
 
@@ -114,6 +137,8 @@ pub(crate) struct Slacks<'a> {
     narrowed_from: usize,
     widest: usize,
     demand_changes: SmallVec<[(DomainSet, i64); 2]>,
+    /// The levels that have been searched for, by width.
+    levels: RefCell<SmallVec<[(usize, i128); 3]>>,
 }
 
 impl<'a> Slacks<'a> {
@@ -144,13 +169,15 @@ impl<'a> Slacks<'a> {
                 debt += i128::from(space_map.held_below(narrowed_from, unit, node));
             }
         }
-        let mut rooms: Vec<_> =
-            rooms.into_iter().enumerate().filter_map(|(domain, room)| Some((domain, room?))).collect();
-        rooms.sort_unstable_by_key(|&(domain, room)| (Reverse(room), domain));
-        let mut room_before = Vec::with_capacity(rooms.len() + 1);
+        // One number sorts several times faster than a pair.
+        let mut ranks = Vec::with_capacity(rooms.len());
+        let rank = |(domain, room): (Domain, Option<i128>)| Some((-room? << DOMAIN_BITS) | domain as i128);
+        ranks.extend(rooms.into_iter().enumerate().filter_map(rank));
+        ranks.sort_unstable();
+        let mut room_before = Vec::with_capacity(ranks.len() + 1);
         room_before.push(0);
-        for (index, (_, room)) in rooms.iter().enumerate() {
-            room_before.push(room_before[index] + room);
+        for (index, rank) in ranks.iter().enumerate() {
+            room_before.push(room_before[index] - (rank >> DOMAIN_BITS));
         }
 
         let mut demand_changes = SmallVec::new();
@@ -160,9 +187,10 @@ impl<'a> Slacks<'a> {
         if let Some((nodes, size)) = retired.filter(|(nodes, _)| nodes.len() < narrowed_from) {
             demand_changes.push((space_map.domains_of(nodes), -size.cast_signed()));
         }
-        let order = rooms.into_iter().map(|(domain, _)| domain).collect();
+        let order = ranks.iter().map(|rank| (rank & ((1 << DOMAIN_BITS) - 1)) as Domain).collect();
         let widest = space_map.widest_below(narrowed_from).max(change.taking.len());
-        Self { space_map, unit, order, room_before, debt, narrowed_from, widest, demand_changes }
+        let levels = RefCell::default();
+        Self { space_map, unit, order, room_before, debt, narrowed_from, widest, demand_changes, levels }
     }
 
     fn deficit(&self) -> i128 {
@@ -178,7 +206,12 @@ impl<'a> Slacks<'a> {
     /// Returns a ceiling on the piece bytes of new extents of `width`. Each lowers slack(Z) by at least
     /// `width - |Z| + 1` pieces, wherever it goes.
     pub fn level(&self, width: usize) -> i128 {
-        self.minimum(Goal::Level, width, self.total_room())
+        let mut levels = self.levels.borrow_mut();
+        levels.iter().find(|known| known.0 == width).map(|known| known.1).unwrap_or_else(|| {
+            let level = self.minimum(Goal::Level, width, self.total_room());
+            levels.push((width, level));
+            level
+        })
     }
 
     /// Returns the set whose slack decides [`Self::level`]. It is empty if there is no room at all.

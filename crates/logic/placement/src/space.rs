@@ -42,12 +42,16 @@ impl SpaceMap {
 
     /// What [`Self::free_bytes`] would be if these members were lost.
     pub fn free_bytes_without(&self, without: &[NodeId], scheme: Scheme) -> u64 {
-        let headroom = Headroom::new(self, WhatIf { without, ..WhatIf::default() });
-        // The level looks only at sets as wide as the scheme. Wider extents may be short of room already.
-        if self.widest() > scheme.width() && headroom.deficit_bytes() > 0 {
-            return 0;
-        }
-        clamp(headroom.free_bytes(scheme))
+        Headroom::new(self, WhatIf { without, ..WhatIf::default() }).offered_bytes(scheme)
+    }
+
+    /// Returns [`Self::deficit_bytes`], and for each scheme [`Self::free_bytes`] and what that would be if only the entries of
+    /// the nodes' tables counted. They share their searches.
+    pub fn deficit_and_levels<const N: usize>(&self, schemes: [Scheme; N]) -> (u64, [(u64, u64); N]) {
+        let now = Headroom::now(self);
+        let levels =
+            |scheme| (now.offered_bytes(scheme), now.free_entry_bytes(scheme).map_or(u64::MAX, clamp));
+        (now.deficit_bytes(), schemes.map(levels))
     }
 
     /// Returns the part of [`Self::free_bytes`] that can be had while the members that take no new pieces go on taking
@@ -86,11 +90,6 @@ impl SpaceMap {
         }
         let frees = Vec::from_iter(frees.into_iter().flatten());
         (frees.len() >= scheme.width()).then(|| bound_without_headroom_bytes(&frees, scheme))
-    }
-
-    /// Returns what [`Self::free_bytes`] would be if only the entries of the nodes' tables counted.
-    pub fn free_entry_bytes(&self, scheme: Scheme) -> u64 {
-        Headroom::now(self).free_entry_bytes(scheme).map_or(u64::MAX, clamp)
     }
 
     /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that

@@ -1,7 +1,9 @@
 //! Limits the number of unfinished handshakes, since anybody can start one.
 //!
 //! Refusing newcomers at the bound would let silent connections lock everyone out. So the newcomer
-//! gets in, and the address with the most handshakes loses its oldest.
+//! gets in, and the address with the most handshakes loses an old one.
+//!
+//! Its very oldest are spared. Otherwise a crowd that comes again at once, and waits for a busy controller, would never get through.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -11,6 +13,7 @@ use futures::future::{AbortHandle, abortable};
 
 /// This equals a listening socket's backlog, because every VM of a site may reconnect at once.
 const MAX_HANDSHAKES: usize = 4096;
+const SPARED_ONE_IN: usize = 4;
 
 type Origin = Option<IpAddr>;
 
@@ -40,7 +43,10 @@ impl HandshakeLimiter {
             Some((theirs.len(), std::cmp::Reverse(*theirs.first_key_value()?.0), origin))
         };
         let chosen = self.waiting.borrow().iter().filter_map(oldest).max();
-        if let Some(handle) = chosen.and_then(|(_, arrival, origin)| self.remove(origin, arrival.0)) {
+        let chosen = chosen.and_then(|(count, _, origin)| {
+            Some((origin, *self.waiting.borrow()[&origin].keys().nth(count / SPARED_ONE_IN)?))
+        });
+        if let Some(handle) = chosen.and_then(|(origin, arrival)| self.remove(origin, arrival)) {
             handle.abort();
         }
     }
@@ -89,5 +95,18 @@ mod tests {
         assert_eq!(patient.as_mut().now_or_never(), None);
         flood.retain_mut(|handshake| handshake.as_mut().now_or_never().is_none());
         assert_eq!(flood.len(), MAX_HANDSHAKES - 1);
+    }
+
+    #[test]
+    fn the_first_and_the_last_of_a_crowd_from_one_address_keep_their_places() {
+        let handshakes = HandshakeLimiter::default();
+        let enter = |_| {
+            let mut handshake = Box::pin(handshakes.hold(None, pending::<()>()));
+            assert_eq!(handshake.as_mut().now_or_never(), None);
+            handshake
+        };
+        let crowd = Vec::from_iter((0..3 * MAX_HANDSHAKES).map(enter));
+        let stays = Vec::from_iter(crowd.into_iter().map(|it| it.now_or_never().is_none()));
+        assert!(stays[..1000].iter().chain(&stays[stays.len() - 3000..]).all(|&stays| stays));
     }
 }

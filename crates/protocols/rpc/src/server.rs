@@ -25,6 +25,8 @@ const MAX_UNREAD_BYTES: usize = 32 << 20;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const REJECTION_LINGER: Duration = Duration::from_secs(1);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+/// A controller decides each call as it reads it. Its standbys' pings must not wait for all that one caller has sent.
+const MAX_CONTROL_CALLS_PER_STEP: usize = 64;
 const MAX_CONNECTIONS: usize = 16_384;
 /// A gateway needs three for each of its threads. An operator's scripts may run many commands at once.
 const MAX_CONNECTIONS_PER_CALLER: usize = 96;
@@ -394,6 +396,7 @@ impl<F> Server<F> {
         let account = |store| Account { caller: connection.caller.clone(), origin, store };
         let mut permit = self.quota.take(account(None), most)?;
         let (mut has_called, mut has_named_cluster, mut addressee) = (false, false, None::<Addressee>);
+        let (mut step, mut calls_in_step) = (self.host.step(), 0);
         loop {
             connection.outbox.drained_to(MAX_UNREAD_BYTES).await;
             let Frame { head, sender, message, payload } =
@@ -434,6 +437,13 @@ impl<F> Server<F> {
                     let replier =
                         Replier { connection: connection.clone(), call: head.call, caller_version: sender };
                     (self.handle)(S::decode(head.method, &message, &replier)?, payload);
+                    if S::SERVER == Role::Controller {
+                        let is_same_step = std::mem::replace(&mut step, self.host.step()) == step;
+                        calls_in_step = if is_same_step { calls_in_step + 1 } else { 1 };
+                        if calls_in_step >= MAX_CONTROL_CALLS_PER_STEP {
+                            self.host.yield_now().await;
+                        }
+                    }
                 }
                 Kind::Ping => {
                     let echo = if payload.len() < LARGE_PING.len() { Bytes::new() } else { LARGE_PING };

@@ -116,11 +116,28 @@ impl Deref for Extents {
 }
 
 impl Extents {
-    pub fn new(all: BTreeMap<ExtentId, Extent>) -> Self {
-        let mut extents = Self::default();
-        all.values().for_each(|extent| extents.count(extent, |total, amount| *total += amount));
-        all.iter().for_each(|(&id, extent)| extents.index(id, extent));
-        Self { all, ..extents }
+    /// Nothing may be asked of them until [`Self::take_up`] has passed all.
+    pub fn uncounted(all: BTreeMap<ExtentId, Extent>) -> Self {
+        Self { all, ..Self::default() }
+    }
+
+    /// Prepares and counts the `most` extents that follow `last`. Returns the last of those, if there were as many.
+    pub fn take_up(
+        &mut self,
+        last: Option<ExtentId>,
+        most: usize,
+        prepare: impl Fn(ExtentId, &mut Extent),
+    ) -> Option<ExtentId> {
+        let (mut all, mut end) = (std::mem::take(&mut self.all), None);
+        let rest = all.range_mut((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        for (nth, (&id, extent)) in (1..=most).zip(rest) {
+            prepare(id, extent);
+            self.count(extent, |total, amount| *total += amount);
+            self.index(id, extent);
+            end = (nth == most).then_some(id);
+        }
+        self.all = all;
+        end
     }
 
     /// The extent must exist, if it is cold.

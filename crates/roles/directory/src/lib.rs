@@ -31,6 +31,7 @@ use weir_metastore::{Replica, Store};
 use weir_rpc as rpc;
 use weir_rpc::{Call, Responder};
 use weir_wire::AdminError;
+use weir_wire::control::Ping;
 use weir_wire::control::spares::{Duty, Readiness};
 use weir_wire::types::{Answer, NotActive, Outcome, ProcessRole};
 
@@ -290,8 +291,12 @@ impl Dispatcher {
     ) where
         C: Call<Reply = Answer<T>>,
     {
-        // Every task that waits has one reference.
-        let leader = self.leader.borrow().clone().filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
+        // Every task that waits has one reference. A standby whose ping was sent away would take over.
+        let leader = self
+            .leader
+            .borrow()
+            .clone()
+            .filter(|leader| C::METHOD == Ping::METHOD || Rc::strong_count(leader) < MAX_CALLS_HELD);
         let Some(leader) = leader else { return responder.reply(Err(NotActive)) };
         let responder = match leader.cluster_version() {
             Some(cluster) => responder.if_caller_fits(cluster),

@@ -7,6 +7,7 @@
 //! The controllers relay for one another, so one dead link to the active one does not cut a caller off.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{Either, LocalBoxFuture, select};
 use futures::stream::{self, FuturesUnordered};
+use tokio::sync::Semaphore;
 use weir_core::StoreId;
 use weir_host::{Host, Instant, Outage, TimedOut};
 use weir_rpc::{AnyPending, Call, Link, LinkError, Pending, Relays, Role};
@@ -36,6 +38,9 @@ const SKIPPED_FOR: Duration = Duration::from_secs(2);
 /// Only an operator can end a mismatch of versions, so it is logged only this often, and retried slowly.
 const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_MISMATCH: Duration = Duration::from_secs(1);
+/// Further calls of one kind wait here for their turn. In a controller's queue they would time out and be repeated, and it would
+/// never catch up. Each kind counts by itself, so claims that are being held keep no extent or lease waiting.
+const MAX_CALLS_OF_A_KIND: usize = 512;
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("no active controller: {address}: {why}")]
@@ -61,6 +66,8 @@ pub struct Controllers {
     outage: Outage,
     /// A controller that lacks a call closes the connection, so recent calls have connections of their own.
     for_recent_calls: RefCell<Option<Rc<Controllers>>>,
+    /// The key is the calls' method.
+    turns: RefCell<BTreeMap<u16, Rc<Semaphore>>>,
 }
 
 type Asked<'a> = LocalBoxFuture<'a, Result<(), Unreachable>>;
@@ -119,8 +126,16 @@ impl Controllers {
     }
 
     fn of(host: &Host, all: Rc<[Controller]>) -> Self {
-        let (preferred, quiet_until, outage, for_recent_calls) = Default::default();
-        Self { host: host.clone(), controllers: all.into(), preferred, quiet_until, outage, for_recent_calls }
+        let (preferred, quiet_until, outage, for_recent_calls, turns) = Default::default();
+        Self {
+            host: host.clone(),
+            controllers: all.into(),
+            preferred,
+            quiet_until,
+            outage,
+            for_recent_calls,
+            turns,
+        }
     }
 
     /// Returns what each address has said, if the last call has failed.
@@ -319,6 +334,9 @@ impl Controllers {
         limit: Duration,
         later: &dyn Fn(AnyPending),
     ) -> Result<(), Unreachable> {
+        let new_turns = || Rc::new(Semaphore::new(MAX_CALLS_OF_A_KIND));
+        let turns = self.turns.borrow_mut().entry(question.call.method).or_insert_with(new_turns).clone();
+        let _turn = turns.acquire().await;
         let (all, asked) = (self.all(), self.choose());
         let controller = &all[asked];
         let (link, mut pending) = (&controller.link, controller.link.call_any(question.call, Bytes::new()));

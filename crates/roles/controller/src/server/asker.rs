@@ -11,7 +11,7 @@ use futures::{FutureExt, TryFutureExt};
 use weir_commands::change_log::{Asked, Change};
 use weir_core::StoreId;
 use weir_rpc::{Call, Replier, Responder, Role};
-use weir_wire::control::{Join, Renew};
+use weir_wire::control::{Heartbeat, Join, Leave, Ping, Renew};
 use weir_wire::types::Answer;
 
 use super::leader::Leader;
@@ -29,6 +29,8 @@ pub struct Asker {
     pub store_meant: Option<StoreId>,
     /// Whether the call carries its caller's metadata version.
     pub shows_version: bool,
+    /// To be sent away would cost the leader its term, a node its standing or a gateway its lease. Each process has few such calls under way.
+    pub is_vital: bool,
     call: &'static str,
     send: fn(&Replier, Answer<Reply>, Bytes),
 }
@@ -40,6 +42,8 @@ impl Asker {
             roles: C::CALLERS,
             store_meant: to.store_meant(),
             shows_version: [Join::METHOD, Renew::METHOD].contains(&C::METHOD),
+            is_vital: [Ping::METHOD, Heartbeat::METHOD, Join::METHOD, Renew::METHOD, Leave::METHOD]
+                .contains(&C::METHOD),
             call: C::NAME,
             send: |from, answer, payload| {
                 let answer = answer.map(|reply| *reply.downcast().expect("a reply has its call's type"));

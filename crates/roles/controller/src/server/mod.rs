@@ -24,6 +24,7 @@ mod scope;
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::{Either, join3};
@@ -31,13 +32,14 @@ use weir_commands::admin::AdminCall;
 use weir_commands::directory::CellCall;
 use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_core::{CellId, StoreId, Term};
+use weir_decisions::context::TICK;
 use weir_decisions::keys::{Keys, RootKeys, check_roots};
 use weir_decisions::records::RecordError;
 use weir_decisions::standby_state::StandbyState;
 use weir_decisions::state::ControllerState;
 use weir_decisions::{Config, failure_domain};
 use weir_host::Host;
-use weir_metastore::{Fitness, Follower, Replica, Seal, Store, Unsealed};
+use weir_metastore::{Fitness, Follower, Leadership, Replica, Seal, Store, Unsealed};
 use weir_rpc as rpc;
 use weir_rpc::{Call, Responder, Role};
 use weir_wire::control::ControlCall;
@@ -50,8 +52,10 @@ use self::leader::Leader;
 use self::reach::Callers;
 use crate::Memory;
 
-/// Beyond this many calls waiting for the store, callers are sent away to try again.
+/// Beyond this many calls waiting for the store, callers are sent away to try again, unless their call is [vital](Asker::is_vital).
 const MAX_CALLS_HELD: usize = 65_536;
+/// A new leader checks so many extents and volumes in a few milliseconds.
+const MAX_RECORDS_CHECKED_AT_ONCE: usize = 8192;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -94,6 +98,7 @@ pub async fn run_monitored(
         name: config.name.clone(),
         leader: RefCell::new(None),
         callers: Rc::default(),
+        held_calls: Rc::default(),
     });
     let serving = dispatcher.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, payload| match call {
@@ -135,8 +140,7 @@ pub async fn run_monitored(
             trouble: None,
         };
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
-        let standby_state = standby.into_state(config.cell)?;
-        let keys = Keys::unwrap(&standby_state.records, secrets.root_keys.borrow().clone())?;
+        let (standby_state, keys) = standby.check_all(&leadership).await?;
         tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
         let leader =
             Leader::new(&host, config.clone(), (standby_state, keys), leadership, secrets.clone(), &memory)
@@ -208,11 +212,30 @@ impl Standby<'_> {
         check_roots(&self.standby_state.records, &self.root_keys.borrow())
     }
 
-    fn into_state(self, expected: CellId) -> Result<StandbyState, StartError> {
-        self.standby_state.records.check()?;
-        match &self.standby_state.records.cell {
-            Some(cell) if cell.id != expected => Err(StartError::WrongCell { found: cell.id, expected }),
-            _ => Ok(self.standby_state),
+    /// Checks how the records fit together, and unwraps their keys. Many are checked on another thread, while this one shows
+    /// the standbys a leader at work.
+    async fn check_all(self, leadership: &Leadership) -> Result<(StandbyState, Keys), StartError> {
+        let (host, expected, roots) =
+            (&self.dispatcher.host, self.config.cell, self.root_keys.borrow().clone());
+        let standby_state = self.standby_state;
+        let count = standby_state.records.extents.len() + standby_state.records.volumes.len();
+        let check = move || {
+            standby_state.records.check()?;
+            if let Some(cell) = standby_state.records.cell.as_ref().filter(|cell| cell.id != expected) {
+                return Err(StartError::WrongCell { found: cell.id, expected });
+            }
+            let keys = Keys::unwrap(&standby_state.records, roots)?;
+            Ok((standby_state, keys))
+        };
+        if count <= MAX_RECORDS_CHECKED_AT_ONCE {
+            return check();
+        }
+        let mut checked = pin!(host.offload_if_large(usize::MAX, check));
+        loop {
+            drop(leadership.confirm());
+            if let Ok(outcome) = host.timeout(TICK, &mut checked).await {
+                return outcome;
+            }
         }
     }
 }
@@ -224,6 +247,8 @@ struct Dispatcher {
     replica: Rc<Replica>,
     leader: RefCell<Option<Rc<Leader>>>,
     callers: Rc<RefCell<Callers>>,
+    /// Every call that waits for its answer has one reference.
+    held_calls: Rc<()>,
 }
 
 impl Dispatcher {
@@ -264,8 +289,9 @@ impl Dispatcher {
     }
 
     fn dispatch(&self, to: Asker, take: Take) {
-        // Every task that waits has one reference.
-        let leader = self.leader_for(&to).filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
+        let leader = self
+            .leader_for(&to)
+            .filter(|_| to.is_vital || Rc::strong_count(&self.held_calls) < MAX_CALLS_HELD);
         let Some(leader) = leader else { return to.reply(Err(NotActive)) };
         // Nodes and gateways are refused when they join, with an answer that they understand.
         if to.roles.contains(&Role::Operator)
@@ -273,10 +299,10 @@ impl Dispatcher {
         {
             return;
         }
-        let reply = take(leader.clone());
+        let (reply, held) = (take(leader), self.held_calls.clone());
         self.host.spawn(async move {
             to.reply(reply.await);
-            drop(leader);
+            drop(held);
         });
     }
 }

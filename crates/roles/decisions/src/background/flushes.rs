@@ -22,7 +22,7 @@ use weir_wire::control::Notification;
 use weir_wire::types::{Extent, NodeLoad};
 
 use super::{Repairs, Resources, Rewrites};
-use crate::context::Context;
+use crate::context::{Context, slowdown_for};
 use crate::extents::{Extents, is_open, slots};
 use crate::membership::Membership;
 use crate::ownership::{Sessions, Volume, Volumes};
@@ -234,7 +234,7 @@ impl Rewrites {
         let old_slots =
             logs.iter().map(|log| env.volumes[log.volume].kept.sealed_log_slots() - log.young_slots());
         self.flushes.old_bytes = old_slots.sum::<u64>() * BLOCK_BYTES as u64;
-        self.flushes.next_round = now + BETWEEN_ROUNDS;
+        self.flushes.next_round = now + BETWEEN_ROUNDS * slowdown_for(logs.len());
         self.flushes.awaits_rest = logs.iter().filter_map(|log| log.young.first()).any(|it| age(it) < rest);
         for log in logs {
             let none = ExtentNumber(0)..ExtentNumber(0);

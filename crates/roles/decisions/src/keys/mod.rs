@@ -67,9 +67,9 @@ impl Keys {
         }
     }
 
-    /// Gives extents the keys that their records name. Those must have passed [`Records::check`].
-    pub fn unlock(&self, extents: &mut BTreeMap<ExtentId, Extent>) {
-        for (id, extent) in extents.iter_mut().filter(|(_, it)| it.lock().is_some()) {
+    /// Gives an extent the key that its record names. The records must have passed [`Records::check`].
+    pub fn unlock(&self, id: ExtentId, extent: &mut Extent) {
+        if extent.lock().is_some() {
             extent.encrypt_with(self.of(id.volume).expect("the records have been checked"));
         }
     }

@@ -6,7 +6,8 @@
 //! A gateway serves a client only under the session that admitted it, and only while that has a lease. So an eviction needs an
 //! answer from each session, or else its end, which is durable. Whether a volume is in use is [on record](super::uses).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
 use weir_core::{FencingToken, SessionId, VolumeId};
 use weir_wire::control::{Notification, PollId, ReportClients};
@@ -17,6 +18,34 @@ use crate::context::Context;
 
 /// This is enough to tell an operator who uses a volume, and small enough for one message.
 const MAX_CLIENTS_LISTED: usize = 10_000;
+
+/// Thousands may be under way while thousands of clients connect, so a lookup finds its own by the volume.
+#[derive(Default)]
+pub struct ClientPolls {
+    all: BTreeMap<PollId, ClientPoll>,
+    by_volume: BTreeSet<(VolumeId, PollId)>,
+}
+
+impl Deref for ClientPolls {
+    type Target = BTreeMap<PollId, ClientPoll>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.all
+    }
+}
+
+impl ClientPolls {
+    fn begin(&mut self, id: PollId, poll: ClientPoll) {
+        self.by_volume.extend(poll.volumes.iter().map(|&volume| (volume, id)));
+        self.all.insert(id, poll);
+    }
+
+    fn end(&mut self, id: PollId) -> ClientPoll {
+        let poll = self.all.remove(&id).expect("a poll is ended once");
+        poll.volumes.iter().for_each(|&volume| _ = self.by_volume.remove(&(volume, id)));
+        poll
+    }
+}
 
 pub struct ClientPoll {
     volumes: BTreeSet<VolumeId>,
@@ -70,7 +99,7 @@ impl Volumes {
         id: PollId,
         volume: VolumeId,
     ) -> Option<Vec<(String, OpenClient)>> {
-        let poll = self.client_polls.remove(&id).expect("a poll is ended once");
+        let poll = self.client_polls.end(id);
         let is_silent = |user| poll.silent.contains(&user) && sessions.contains_key(&user);
         (poll.opened_meanwhile.is_empty() && !sessions.users_of(volume).any(is_silent))
             .then_some(poll.list.clients)
@@ -105,7 +134,7 @@ impl Volumes {
             list: ClientList::default(),
             opened_meanwhile: BTreeSet::new(),
         };
-        self.client_polls.insert(id, poll);
+        self.client_polls.begin(id, poll);
         id
     }
 
@@ -116,7 +145,7 @@ impl Volumes {
         ReportClients { session, poll, clients }: ReportClients,
     ) {
         self.confirm_eviction(cx, session, poll);
-        if let Some(poll) = self.client_polls.get_mut(&poll)
+        if let Some(poll) = self.client_polls.all.get_mut(&poll)
             && let Some(gateway) = sessions.get(&session).map(|session| session.record.name.clone())
             && poll.silent.remove(&session)
         {
@@ -129,8 +158,9 @@ impl Volumes {
     }
 
     pub(super) fn note_lookup(&mut self, volume: VolumeId) {
-        for poll in self.client_polls.values_mut().filter(|poll| poll.volumes.contains(&volume)) {
-            poll.opened_meanwhile.insert(volume);
+        let ClientPolls { all, by_volume } = &mut self.client_polls;
+        for (_, id) in by_volume.range((volume, PollId(0))..=(volume, PollId(u64::MAX))) {
+            all.get_mut(id).expect("it is under way").opened_meanwhile.insert(volume);
         }
     }
 
@@ -144,8 +174,7 @@ impl Volumes {
     }
 
     pub fn end_client_poll(&mut self, sessions: &Sessions, id: PollId) -> ClientList {
-        let ClientPoll { volumes, silent, mut list, .. } =
-            self.client_polls.remove(&id).expect("a poll is ended once");
+        let ClientPoll { volumes, silent, mut list, .. } = self.client_polls.end(id);
         let name_of = |id: &SessionId| Some(sessions.get(id)?.record.name.clone());
         for volume in volumes {
             let owner = self.owner_of(sessions, volume).filter(|owner| silent.contains(owner));

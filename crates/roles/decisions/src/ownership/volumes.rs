@@ -9,7 +9,7 @@ use weir_commands::snapshots::{RollbackTarget, volume_name_of};
 use weir_core::compat::{Added, Gate};
 use weir_core::{Epoch, ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Garbage, Notification, PollId};
+use weir_wire::control::{Garbage, Notification};
 use weir_wire::types::Worker;
 use weir_wire::types::usage::Usage;
 use weir_wire::types::uses::HeldNames;
@@ -18,7 +18,7 @@ use weir_wire::{AdminError, refusal};
 use super::Sessions;
 use super::begun_deletions::BegunDeletions;
 use super::canvass::Canvass;
-use super::client_polls::ClientPoll;
+use super::client_polls::ClientPolls;
 use super::evictions::Eviction;
 use super::fences::FencedCopies;
 use super::listing::NameChanges;
@@ -128,7 +128,7 @@ pub struct Volumes {
     pub(super) fenced_copies: FencedCopies,
     /// The volumes whose summary may have come to need a refit since it was last looked at.
     pub with_unexamined_summary: BTreeSet<VolumeId>,
-    pub(super) client_polls: BTreeMap<PollId, ClientPoll>,
+    pub(super) client_polls: ClientPolls,
     pub(super) held_names: HeldNames,
     pub(super) evictions: BTreeMap<VolumeId, Eviction>,
     pub(super) former_hosts: BTreeMap<VolumeId, Canvass>,
@@ -257,6 +257,10 @@ impl Volumes {
             let longest = self.snapshots_of(&name).map(|id| self[id].summary_slots()).max();
             self.volume_mut(head).longest_snapshot_summary_slots = longest.unwrap_or(0);
         }
+    }
+
+    pub fn has_unmeasured_snapshots(&self) -> bool {
+        !self.with_unmeasured_snapshots.is_empty()
     }
 
     /// Counts volumes and snapshots, whether or not they are listed.

@@ -14,7 +14,7 @@ use super::SpaceAccounts;
 use super::level::{Level, Unshared};
 use super::settings::derive_settings;
 use crate::cell_info::CellInfo;
-use crate::context::Context;
+use crate::context::{Context, slowdown_for};
 use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::{Volume, Volumes};
@@ -117,7 +117,13 @@ impl SpaceAccounts {
 
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
         self.watch_garbage(now, volumes, self.has_waiting_writers(now));
+        let has_new_snapshots = volumes.has_unmeasured_snapshots();
         volumes.measure_snapshots();
+        if self.ticks_until_sums > 0 && !has_new_snapshots {
+            self.ticks_until_sums -= 1;
+            return self.read_levels();
+        }
+        self.ticks_until_sums = slowdown_for(volumes.heads()) - 1;
         self.keep_room_for_shared_trims(volumes);
         let unshared = Unshared::among(volumes);
         let written = volumes.listed_heads().filter(|head| head.kept.extents > 0).count();
@@ -133,10 +139,10 @@ impl SpaceAccounts {
     /// Reads the free bytes from the space map if it has changed. That takes a search.
     pub fn read_levels(&mut self) {
         if std::mem::take(&mut self.changed_bytes) > 0 {
-            self.deficit_bytes = self.map.deficit_bytes();
-            for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
-                level.free_bytes = self.map.free_bytes(Scheme::Copies(copies));
-                level.free_entry_bytes = self.map.free_entry_bytes(Scheme::Copies(copies));
+            let (deficit_bytes, free) = self.map.deficit_and_levels(Policy::COPIES.map(Scheme::Copies));
+            self.deficit_bytes = deficit_bytes;
+            for ((level, copies), free) in self.levels.iter_mut().zip(Policy::COPIES).zip(free) {
+                (level.free_bytes, level.free_entry_bytes) = free;
                 level.reachable_bytes = self
                     .map
                     .reachable_bytes(Scheme::Copies(copies))

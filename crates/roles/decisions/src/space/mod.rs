@@ -119,6 +119,8 @@ pub struct SpaceAccounts {
     reserve_drawn_at: Instant,
     /// The raw bytes that have entered or left the space map since the levels were read from it.
     changed_bytes: u64,
+    /// When the room that is kept for volumes is next added up. A clone, a snapshot or a reservation does not wait for that.
+    ticks_until_sums: u32,
     is_tight: bool,
     /// Whether the recorders have no room for the records of more data.
     pub is_metadata_full: bool,
@@ -172,6 +174,7 @@ impl SpaceAccounts {
             reserve_grant: None,
             reserve_drawn_at: Instant::default(),
             changed_bytes: 0,
+            ticks_until_sums: 0,
             is_tight: false,
             is_metadata_full: false,
             waiting_until: Instant::default(),

@@ -2,7 +2,7 @@
 //!
 //! A controller that is short of processor time would be replaced before it had done that in one step, and so would the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 use weir_core::{ExtentId, Scheme, VolumeId};
 
@@ -11,31 +11,67 @@ use crate::extents::{anchor_of, is_output};
 use crate::records::VolumeRecord;
 
 const EXTENTS_PER_STEP: usize = 8192;
+const VOLUMES_PER_STEP: usize = 4096;
 
 /// A state whose accounts are not complete, so that nothing may be asked of it yet.
 pub struct Beginning {
     pub(super) state: ControllerState,
-    counted_up_to: Option<ExtentId>,
+    stage: Stage,
+    volumes: btree_map::IntoValues<VolumeId, VolumeRecord>,
     unsound: Vec<ExtentId>,
 }
 
+/// A pass over the extents has the last one that it has visited.
+#[derive(Clone, Copy)]
+enum Stage {
+    Table(Option<ExtentId>),
+    Volumes,
+    Accounts(Option<ExtentId>),
+    Done,
+}
+
 impl Beginning {
-    pub(super) fn new(mut state: ControllerState, volumes: BTreeMap<VolumeId, VolumeRecord>) -> Self {
-        state.inherit_volumes(volumes);
-        Self { state, counted_up_to: None, unsound: Vec::new() }
+    pub(super) fn new(state: ControllerState, volumes: BTreeMap<VolumeId, VolumeRecord>) -> Self {
+        Self { state, stage: Stage::Table(None), volumes: volumes.into_values(), unsound: Vec::new() }
     }
 
-    /// Counts more extents, unless so few are left that [`Self::finish`] may. Returns whether it has.
+    /// Goes on until it has worked through a whole slice, and returns false if it has come to the end first.
     pub fn take_step(&mut self) -> bool {
-        let last = self.state.extents.after(self.counted_up_to).nth(EXTENTS_PER_STEP - 1);
-        let Some((&last, _)) = last else { return false };
-        self.unsound.extend(self.state.inherit_extents(self.counted_up_to.replace(last)));
-        true
+        let state = &mut self.state;
+        loop {
+            match self.stage {
+                Stage::Table(last) => {
+                    let last =
+                        state.extents.take_up(last, EXTENTS_PER_STEP, |id, it| state.keys.unlock(id, it));
+                    self.stage = last.map_or(Stage::Volumes, |_| Stage::Table(last));
+                    if last.is_some() {
+                        return true;
+                    }
+                    state.nodes.ids().for_each(|id| state.describe_node(id));
+                }
+                Stage::Volumes => {
+                    for volume in self.volumes.by_ref().take(VOLUMES_PER_STEP) {
+                        state.volumes.add_volume(state.cx.now, &mut state.sessions, volume);
+                    }
+                    if self.volumes.len() > 0 {
+                        return true;
+                    }
+                    state.resume_volumes();
+                    self.stage = Stage::Accounts(None);
+                }
+                Stage::Accounts(last) => {
+                    self.unsound.extend(state.inherit_extents(last));
+                    let last = state.extents.after(last).nth(EXTENTS_PER_STEP - 1).map(|(&id, _)| id);
+                    self.stage = last.map_or(Stage::Done, |_| Stage::Accounts(last));
+                    return last.is_some();
+                }
+                Stage::Done => return false,
+            }
+        }
     }
 
     pub fn finish(mut self) -> ControllerState {
         while self.take_step() {}
-        self.unsound.extend(self.state.inherit_extents(self.counted_up_to));
         self.state.resume(self.unsound);
         self.state
     }
@@ -43,11 +79,7 @@ impl Beginning {
 
 impl ControllerState {
     /// Works out what follows from the records of the volumes.
-    fn inherit_volumes(&mut self, volumes: BTreeMap<VolumeId, VolumeRecord>) {
-        self.nodes.ids().for_each(|id| self.describe_node(id));
-        for volume in volumes.into_values() {
-            self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
-        }
+    fn resume_volumes(&mut self) {
         self.volumes.doubt_inherited_owners(self.cx.now);
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
         self.volumes.resume_former_hosts(&mut self.cx, &self.sessions);

@@ -163,7 +163,7 @@ impl ControllerState {
         now: Instant,
         rng: SmallRng,
     ) -> Beginning {
-        let StandbyState { mut records, space_map, pieces, .. } = standby_state;
+        let StandbyState { records, space_map, pieces, .. } = standby_state;
         let TermStart {
             term,
             metadata_version,
@@ -175,7 +175,6 @@ impl ControllerState {
             secrets,
             keys,
         } = start;
-        keys.unlock(&mut records.extents);
         let (failure_domain, failure_domain_warning) =
             failure_domain::choose(&config, &records, space_map.widest());
         let mut cx = Context::new(config, failure_domain, term, now, metadata_version, rng);
@@ -213,7 +212,7 @@ impl ControllerState {
             versions: Versions::new(&records.versions, &records.volumes),
             tenants,
             trash: Trash::new(records.trash_clock, &records.volumes, now),
-            extents: Extents::new(records.extents),
+            extents: Extents::uncounted(records.extents),
             keys,
             keys_ticket: None,
             space,

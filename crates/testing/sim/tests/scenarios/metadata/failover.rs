@@ -3,14 +3,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::Rng;
 use weir_core::{PieceId, slot};
 use weir_rpc::Link;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
+use weir_wire::control::ListNames;
 use weir_wire::node::{Class, Put};
-use weir_wire::types::LEASE;
+use weir_wire::types::{LEASE, NodeState};
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -324,4 +327,27 @@ fn a_leader_that_reaches_no_recorders_deletes_no_piece_that_could_be_a_successor
     cluster.heal();
     cluster.world.run_for(120 * SECOND);
     assert!(!is_held());
+}
+
+/// That is what tens of thousands of guests bring about when they connect together.
+#[test]
+fn a_leader_that_holds_all_the_calls_that_it_can_keeps_its_term_its_nodes_and_its_gateways() {
+    let (cluster, volume) = with_controllers(1, 3);
+    let (guest, before) = (cluster.attach(&volume, 0), cluster.status());
+    let (host, link) =
+        (cluster.world.host(), Link::new(&cluster.world.host(), &cluster.active_controller().address()));
+    cluster.stores[0].set_faults(|faults| faults.delay = SECOND);
+    let calls = FuturesUnordered::from_iter((0..70_000).map(|_| link.call(&ListNames)));
+    let answers = cluster.wait("the answers", async {
+        let answers: Vec<_> = calls.collect().await;
+        host.sleep(3 * SECOND).await;
+        answers
+    });
+    let sent_away = answers.into_iter().filter(|answer| answer.as_ref().unwrap().is_err()).count();
+    assert!((1..5000).contains(&sent_away), "{sent_away} calls were sent away");
+
+    let after = cluster.status();
+    assert_eq!(after.term, before.term);
+    assert!(after.nodes.iter().all(|node| node.state == NodeState::Up));
+    guest.write(0..1);
 }

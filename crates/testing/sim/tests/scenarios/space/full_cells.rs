@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use weir_commands::admin::{MaintainNode, ResumeNode};
 use weir_commands::names::UndeleteVolume;
+use weir_commands::snapshots::CloneSnapshot;
 use weir_commands::volumes::GrowVolume;
 use weir_core::Policy;
 use weir_nbd::{Client, ClientError, Errno};
@@ -734,11 +735,29 @@ fn refuses_snapshots_after_trimming(blocks: u32) -> bool {
     true
 }
 
+/// One command is granted the most, since the cell cannot find itself full halfway through it.
 #[test]
-fn no_more_clones_are_made_than_can_be_trimmed() {
+fn no_more_clones_are_made_at_once_than_can_be_trimmed() {
+    let cluster = Cluster::new(1, shape(&[12; 5], 32));
+    scattered_snapshot(&cluster);
+    let try_clones = |count: u64| {
+        let names = Vec::from_iter((0..count).map(|nth| format!("c{nth}")));
+        let (snapshot, seen) = ("template@base".into(), Default::default());
+        let call = CloneSnapshot { request: count, snapshot, names, shared: false, tenant: None, seen };
+        cluster.ask(&call).ok().map(|_| call.names)
+    };
+    let clones = (1..=300).rev().find_map(try_clones).unwrap();
+    assert!((20..300).contains(&clones.len()), "{} clones were made", clones.len());
+    check_takes_trims(&cluster, &clones, 97);
+    cluster.check_headroom();
+}
+
+#[test]
+fn clones_are_made_one_by_one_until_the_cell_is_full_and_all_can_be_trimmed() {
     let cluster = Cluster::new(1, shape(&[12; 5], 32));
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 300);
-    assert!((20..300).contains(&clones.len()), "{} clones were made", clones.len());
+    assert!((1..300).contains(&clones.len()), "{} clones were made", clones.len());
+    assert_eq!(cluster.status().free_bytes["3"], 0, "a clone was refused too soon");
     check_takes_trims(&cluster, &clones, 97);
     cluster.check_headroom();
 }
