@@ -125,6 +125,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 ## Control and operation
 
+- [busy-leader](busy-leader.md): why standbys deposed a busy leader, why reconnecting collapsed, and where the leader's time goes
 - [cells](cells.md): growing past one controller
 - [cold-starts](cold-starts.md): why a cell waits for absent nodes or an operator's word after a blackout, and what that costs
 - [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared

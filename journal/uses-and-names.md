@@ -51,12 +51,12 @@ A use keeps the name that its client has asked for. At first it kept only a flag
 - A goodbye is lost if its gateway dies before a controller has it.
 - Held names stay until they are released, and nothing bounds their number.
 
+A use that the recorders cannot save [leaves a note](bugs/unsaved-use-was-forgotten.md) on those that are left.
+
 ## What remains
 
 - Before the finish of the upgrade nothing new can be stored. So no name is held, the record for each session stands for a use, and the notes of silent guests and `ReportShutdown` stay. They can go with version 10.
   A gateway's restart no longer ends such a use, but a reset on the plain URI does.
-- While the recorders cannot save, a use is only in the store and at its gateway, which reports it twice a second until it is saved. It is lost only if both are, before its client has written.
-  To keep out every client that may write until its use is saved would also stop the reads of each guest that connects again.
 - Going on from a backup of the metadata forgets the uses and the holds since then.
 
 ## Replaced tests

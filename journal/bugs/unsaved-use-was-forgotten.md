@@ -1,7 +1,5 @@
 # A guest that connected while nothing could be saved was forgotten with the store
 
-**This is open.** Commit 4cf1352e has the fix that is described here, and was [taken back](#why-it-was-taken-back).
-
 **How it showed.** It was known from [the design of uses](../uses-and-names.md). A scenario then rolled a disk back under its guest.
 
 **The cause.** While too few recorders can save, the leader lets clients in all the same, so that they can read. Only the store and the gateway then had the use. If both were lost, the volume counted as unused, and its bare name was not held.
@@ -46,8 +44,19 @@ So the handshake ends as before, and the first request waits. A client that has 
 In three of those scenarios the new client's request now waits before it reaches the volume, so they would show less. Each keeps its scene, and runs again with only the gateway cut off from the nodes.
 They are `what_a_closed_connection_had_queued_does_not_land_on_a_later_write`, `zeroing_a_hole_waits_for_what_an_older_connection_has_sent_to_the_nodes` and `abandoned_reads_of_nodes_that_are_away_do_not_use_up_a_volume_s_connection_quota`.
 
-## Why it was taken back
+## Where no disk takes writes
 
-Where no disk takes writes, the recorders answer but can keep no note. A new client then waited for good, and `a_trim_is_refused_while_no_disk_takes_writes` failed. It needs an answer, and so do that client's reads.
-A recorder that refuses the write could count as having the note, since nothing could keep the use then. That is the next step, and it has not been tried.
-Five more scenarios failed with it, and the causes were not traced. Three were in `redundancy` and `gateways`, and two were the `no_more_...` of `space::full_cells`. Four passed again without it, and the one in `gateways` was not run again.
+The first fix, 4cf1352e, was taken back. Where no disk takes writes, the recorders answer but can write no note, so a new client waited for good and `a_trim_is_refused_while_no_disk_takes_writes` failed.
+
+If every process then restarts and the store is erased, no durable byte tells that cell from one that had no client. So one of three things must give.
+
+| Option | Verdict |
+|---|---|
+| The client waits until a disk takes writes | Sound, but nobody could copy the data off a cell whose disks have all turned read-only |
+| Every volume is doubted after a blackout that loses the store | Rejected above |
+| A refusal counts as a note | The client is forgotten with its gateway and the store alone |
+| **The recorder keeps the note in memory, and tries to write it at each call of the leader** | Chosen. It answers only once two writes have failed, since the first failure can move its copy to another disk |
+
+The client is now forgotten only if a quorum has no note left. That takes recorders whose every disk refuses writes, their restart before that has ended, and the loss of the gateway and of the store.
+[The promises](../../docs/reference/promises.md#beyond-the-tolerance) list it. A new ballot is still promised only on disk.
+`a_guest_that_connects_while_no_disk_takes_writes_can_read_and_outlasts_its_gateway_and_the_store` has the case without that restart.

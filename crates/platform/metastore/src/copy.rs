@@ -9,7 +9,7 @@ use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_core::{MetadataVersion, Restoration, StoreId, Term};
-use weir_wire::recorder::{Ballot, CopyId, Label, Promise};
+use weir_wire::recorder::{Ballot, CopyId, Label, Promise, SignedUses, UnsavedUses};
 
 use crate::history::codec::{self, Change};
 use crate::history::{Follower, TermHistory};
@@ -53,7 +53,28 @@ fn promised_part(store: StoreId, ballot: Ballot) -> Bytes {
 }
 
 pub fn sign_promise(seal: &dyn Seal, store: StoreId, ballot: Ballot) -> Promise {
-    Promise { store, ballot, signature: seal.sign(&promised_part(store, ballot)) }
+    Promise {
+        store,
+        ballot,
+        signature: seal.sign(&promised_part(store, ballot)),
+        unsaved_uses: Default::default(),
+    }
+}
+
+fn signed_part_of_uses(store: StoreId, uses: &UnsavedUses) -> Bytes {
+    codec::seal(NOTE, &("uses", store, uses))
+}
+
+pub fn sign_uses(seal: &dyn Seal, store: StoreId, uses: UnsavedUses) -> SignedUses {
+    SignedUses { signature: seal.sign(&signed_part_of_uses(store, &uses)), uses }
+}
+
+pub fn are_genuine_uses(
+    seal: &dyn Seal,
+    store: StoreId,
+    SignedUses { uses, signature }: &SignedUses,
+) -> bool {
+    seal.verify(&signed_part_of_uses(store, uses), signature)
 }
 
 pub fn is_genuine_promise(seal: &dyn Seal, promise: &Promise) -> bool {

@@ -21,7 +21,8 @@ pub mod store;
 
 pub use backup::{Backup, Overwrite, Records, RestoreError, backup, last_restore, restore};
 pub use copy::{
-    CopyEnd, CopyError, CopyReader, MAX_FRAME_BYTES, WholeCopy, is_genuine_promise, sign_promise,
+    CopyEnd, CopyError, CopyReader, MAX_FRAME_BYTES, WholeCopy, are_genuine_uses, is_genuine_promise,
+    sign_promise, sign_uses,
 };
 pub use election::Replica;
 pub use fitness::Fitness;

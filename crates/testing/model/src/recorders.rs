@@ -187,7 +187,12 @@ fn ballot((number, term): Vote) -> Ballot {
 }
 
 fn promise(vote: Vote) -> Promise {
-    Promise { store: StoreId(1), ballot: ballot(vote), signature: Vec::new() }
+    Promise {
+        store: StoreId(1),
+        ballot: ballot(vote),
+        signature: Vec::new(),
+        unsaved_uses: Default::default(),
+    }
 }
 
 fn label(state: &State, (vote, entry): (Vote, u8), copy: CopyId) -> Label {

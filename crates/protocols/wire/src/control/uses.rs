@@ -23,6 +23,8 @@ pub struct UsesNoted {
     pub refused: Vec<FencingToken>,
     /// Otherwise the report would be lost with the store, so the gateway must repeat it.
     pub is_saved: bool,
+    /// The report has been saved, or recorders have a note of its volumes. Otherwise its new clients may get no answer to a request yet.
+    pub is_kept: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +32,7 @@ pub struct Arrival {
     pub session: SessionId,
     pub volume: VolumeId,
     pub user: User,
-    /// It is too late to refuse it. It was let in before `weir upgrade finish`, or by a report that was not saved.
+    /// It is too late to refuse it. It was let in before `weir upgrade finish`, or by a report that was kept and not saved.
     pub is_served: bool,
 }
 

@@ -7,6 +7,7 @@
 mod leases;
 mod rules;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use leases::{
@@ -14,8 +15,8 @@ pub use leases::{
 };
 pub use rules::{Kept, Recorder, Target, Write};
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
-use weir_core::{CellId, MetadataVersion, StoreId, TermNonce};
+use weir_core::compat::{Added, Gate};
+use weir_core::{CellId, MetadataVersion, StoreId, TermNonce, VolumeId};
 
 weir_rpc::service! {
     /// A recorder carries out a controller's calls one at a time, in the order in which they came.
@@ -44,6 +45,32 @@ pub struct Ballot {
 pub struct Promise {
     pub store: StoreId,
     pub ballot: Ballot,
+    pub signature: Vec<u8>,
+    /// A recorder keeps this from one promise to the next, until a mandate has another in its place.
+    pub unsaved_uses: Added<11, Option<Box<SignedUses>>>,
+}
+
+/// Says which volumes have got clients that no quorum of recorders knows of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsavedUses {
+    /// `None` stands for all, since they are too many to be listed.
+    pub volumes: Option<BTreeSet<VolumeId>>,
+    /// A store that has this version has those clients. There is none if a store has been found to lack some.
+    pub version: Option<MetadataVersion>,
+}
+
+impl UnsavedUses {
+    /// So many fit beside a promise and a label on a recorder's disk.
+    pub const MAX_VOLUMES: usize = 1024;
+
+    pub fn has(&self, volume: VolumeId) -> bool {
+        self.volumes.as_ref().is_none_or(|all| all.contains(&volume))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedUses {
+    pub uses: UnsavedUses,
     pub signature: Vec<u8>,
 }
 

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use weir_host::Instant;
 
 use super::{
-    Canvass, CopyId, FetchCopy, Label, MAX_CALL_BYTES, Mandate, Promise, Record, RecorderError, Standing,
+    Canvass, CopyId, FetchCopy, Label, MAX_CALL_BYTES, Mandate, Promise, Record, RecorderError, SignedUses,
+    Standing, UnsavedUses,
 };
 
 const MAX_SIGNATURE_BYTES: usize = 64;
@@ -129,7 +130,14 @@ impl Recorder {
     }
 
     fn check(&self, Mandate { promise, serial, .. }: &Mandate) -> Result<(), RecorderError> {
+        let is_too_long = |SignedUses { uses, signature }: &SignedUses| {
+            signature.len() > MAX_SIGNATURE_BYTES
+                || uses.volumes.iter().flatten().count() > UnsavedUses::MAX_VOLUMES
+        };
         match &self.kept.promise {
+            _ if promise.unsaved_uses.get().into_iter().flatten().any(|it| is_too_long(it)) => {
+                Err(RecorderError::Misplaced)
+            }
             _ if promise.signature.len() > MAX_SIGNATURE_BYTES => Err(RecorderError::Misplaced),
             Some(own) if own.store != promise.store => Err(RecorderError::OtherStore),
             Some(own) if own.ballot > promise.ballot => Err(RecorderError::Outvoted(own.clone())),
@@ -141,7 +149,11 @@ impl Recorder {
     }
 
     fn obey(&mut self, now: Instant, mandate: &Mandate) {
-        (self.kept.promise, self.last_serial) = (Some(mandate.promise.clone()), Some(mandate.serial));
+        let mut promise = mandate.promise.clone();
+        if let Some(former) = self.kept.promise.take().filter(|_| promise.unsaved_uses.get().is_none()) {
+            promise.unsaved_uses = former.unsaved_uses;
+        }
+        (self.kept.promise, self.last_serial) = (Some(promise), Some(mandate.serial));
         let Some(pace) = mandate.pace else { return };
         self.note_leader(now);
         self.in_step_since = (!pace.runs_ahead).then(|| self.in_step_since.unwrap_or(now));
@@ -176,7 +188,7 @@ mod tests {
             let version = MetadataVersion { store, revision, term_nonce };
             Label { copy, bytes: at + 10, ballot, version, note: Vec::new() }
         });
-        let promise = Promise { store, ballot, signature: Vec::new() };
+        let promise = Promise { store, ballot, signature: Vec::new(), unsaved_uses: Default::default() };
         let mandate = Mandate { promise, serial, pace: Some(Pace { revision: 6, runs_ahead: false }) };
         Record { gate: Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap(), mandate, copy, at, label }
     }

@@ -237,9 +237,15 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::ReportUses(call, to) => dispatcher.answer(to, |leader| {
             let is_ready = |state: &ControllerState| state.is_validated() && state.knows_all_names();
             once(leader, is_ready, |leader| {
+                let waiting = call.arrivals.iter().filter(|it| !it.is_served);
+                let (gate, volumes) = (call.gate, waiting.map(|it| it.volume).collect());
                 let refused = leader.decide(|state| state.note_uses(call));
                 let is_saved = leader.is_saved_when_confirmed();
-                async move { Ok(UsesNoted { refused, is_saved: is_saved.await? }) }
+                async move {
+                    let is_saved = is_saved.await?;
+                    let is_kept = is_saved || leader.keep_unsaved_uses(gate, volumes).await?;
+                    Ok(UsesNoted { refused, is_saved, is_kept })
+                }
             })
         }),
         ControlCall::FindName(call, to) => answer_with_denials(dispatcher, to, move |state| {

@@ -13,16 +13,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, join3, select, try_join};
 use futures::lock::Mutex;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{MetadataVersion, Roster};
 use weir_decisions::membership::Membership;
 use weir_decisions::recording::{DueRoll, Errand, Unverified};
 use weir_decisions::state::{ControllerState, RecorderEvent};
 use weir_host::{Backoff, Task};
-use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, Unsealed, is_genuine_promise, sign_promise};
+use weir_metastore::{
+    CopyEnd, MAX_FRAME_BYTES, ReadError, Unsealed, are_genuine_uses, is_genuine_promise, sign_promise,
+    sign_uses,
+};
 use weir_rpc::{Addressee, Call, Link};
 use weir_wire::recorder::{
-    Ballot, Canvass, CopyId, Delegate, Label, Mandate, RecallAll, Record, RecorderError,
+    Ballot, Canvass, CopyId, Delegate, Label, Mandate, RecallAll, Record, RecorderError, UnsavedUses,
 };
 
 use super::leader::Leader;
@@ -147,13 +150,30 @@ impl RecorderLink {
 
     /// Returns the node's label, if it has one that a controller wrote.
     async fn canvass(&self) -> Result<Option<Label>, Failure> {
-        let ((errand, mandate), seal) = (self.errand().await?, &*self.leader.seal);
+        self.canvass_with(Added::default).await
+    }
+
+    /// The recorder is to keep the `uses`, if there is anything to say of those.
+    async fn canvass_with(
+        &self,
+        uses: impl FnOnce() -> Added<11, Option<UnsavedUses>>,
+    ) -> Result<Option<Label>, Failure> {
+        let ((errand, mut mandate), seal) = (self.errand().await?, &*self.leader.seal);
+        if let Some(Mandate { promise, .. }) = &mut mandate {
+            promise.unsaved_uses =
+                uses().map(|uses| uses.map(|it| sign_uses(seal, promise.store, it).into()));
+        }
         let reply = self.call(&Canvass { gate: Gate::ALWAYS, mandate }, Bytes::new()).await;
         let (mut standing, _) = reply.inspect_err(|failure| {
             self.note_if_outvoted(errand, failure);
             self.note(RecorderEvent::Silent);
         })?;
         standing.kept.promise.take_if(|promise| !is_genuine_promise(seal, promise));
+        if let Some(promise) = &mut standing.kept.promise
+            && let Some(uses) = promise.unsaved_uses.get_mut()
+        {
+            uses.take_if(|it| !are_genuine_uses(seal, promise.store, it));
+        }
         self.leader.note_edition(&self.name, standing.kept.label.as_ref());
         let unverified = standing.kept.label.take_if(|label| CopyEnd::at(label, &self.name, seal).is_none());
         self.note(RecorderEvent::Verified(unverified.map(|label| {
@@ -167,10 +187,15 @@ impl RecorderLink {
 
     async fn keep_in_touch(&self) {
         let (leader, mut failures) = (&self.leader, 0);
-        let news = || leader.look(|state| state.recording().news_for(&self.name));
+        let due_uses = || leader.look(|state| state.uses_due_at(&self.name));
+        let news = || (leader.look(|state| state.recording().news_for(&self.name)), due_uses());
         loop {
             let told = news();
             failures = if self.canvass().await.is_ok() { 0 } else { failures + 1 };
+            // This takes a write, and a recorder that fails at that must stay in touch.
+            if failures == 0 && due_uses().get().is_some() {
+                let _repeated_anyway = self.canvass_with(due_uses).await;
+            }
             if leader.look(ControllerState::must_recall_all) {
                 let store = leader.leadership.metadata_version().store;
                 let _repeated_anyway =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::{Hearing, MetadataVersion, StoreId};
 use weir_host::Instant;
-use weir_wire::recorder::{Ballot, Label, Standing};
+use weir_wire::recorder::{Ballot, Label, Standing, UnsavedUses};
 
 use super::{Errand, IN_TOUCH_FOR};
 use crate::context::LONGEST_LEASE;
@@ -30,6 +30,7 @@ struct Report {
     obeyed: Option<Errand>,
     denies_lead: bool,
     led_until: Option<Instant>,
+    uses: Option<UnsavedUses>,
 }
 
 /// Why a node's label cannot be verified.
@@ -154,6 +155,8 @@ impl Reports {
         standing.kept.promise.iter().for_each(|promise| self.note_ballot(promise.ballot));
         standing.kept.label.iter().for_each(|label| self.note_ballot(label.ballot));
         if let Some(report) = self.note_answer(name, errand, standing.kept.label) {
+            let uses = standing.kept.promise.and_then(|it| it.unsaved_uses.get().cloned()?);
+            report.uses = uses.map(|it| it.uses);
             report.has_restarted = standing.has_restarted;
             report.denies_lead |= errand.ballot.is_some() && standing.in_step_for >= LONGEST_LEASE;
             report.led_until = standing.leaderless_for.map(|it| now + LED_FOR.saturating_sub(it));
@@ -224,6 +227,10 @@ impl Reports {
 
     pub fn label_of(&self, name: &str) -> Option<&Label> {
         self.all.get(name)?.label.as_ref()
+    }
+
+    pub fn uses_at(&self, name: &str) -> Option<&UnsavedUses> {
+        self.all.get(name)?.uses.as_ref()
     }
 
     pub fn labels(&self) -> impl Iterator<Item = (&String, &Label)> {

@@ -41,6 +41,7 @@ mod space;
 mod status;
 #[cfg(test)]
 mod tests;
+mod unsaved_uses;
 mod upgrade;
 mod uses;
 mod validation;
@@ -108,6 +109,7 @@ pub struct ControllerState {
     /// The ticket that must be saved before the roster changes again.
     roster_ticket: Option<SaveTicket>,
     recovery: RecoveryState,
+    use_notes: unsaved_uses::UseNotes,
     /// The saved versions that the store lacks, by the controllers that remember them and have yet to object.
     lacked_versions: BTreeMap<String, MetadataVersion>,
 
@@ -196,6 +198,7 @@ impl ControllerState {
             timetable: Default::default(),
             shipping: shipping::Shipping::new(records.shipping, &keys),
             recovery: RecoveryState::new(sure_history, backup),
+            use_notes: Default::default(),
             lacked_versions: BTreeMap::new(),
             cx,
             sessions: Sessions::new(

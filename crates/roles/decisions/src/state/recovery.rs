@@ -47,6 +47,10 @@ impl ControllerState {
         self.cx.now - self.began >= ALL_CALL_WITHIN
     }
 
+    pub(super) fn surely_has(&self, version: MetadataVersion) -> bool {
+        (self.recovery.sure_history)(version)
+    }
+
     pub fn highest_revision_shown(&self) -> u64 {
         self.cell.highest_revision_shown()
     }
@@ -211,7 +215,7 @@ impl ControllerState {
         let store = others.max_by_key(|&store| stores().filter(|&it| it == store).count()).unwrap_or(own);
         reports.best(store).filter(|(_, label)| {
             let is_superseded = self.recording().supersedes_copies() && self.cell.follows(label.version);
-            !is_superseded && !(self.recovery.sure_history)(label.version)
+            !is_superseded && !self.surely_has(label.version)
         })
     }
 

@@ -41,6 +41,7 @@ impl ControllerState {
         self.speaks_for_cell()
             && (self.nodes.has_quorum_at_hand(self.cx.now) || !self.has_nodes())
             && !self.is_choosing_first_recorders()
+            && self.has_read_use_notes()
     }
 
     /// Whether a reply other than a confirmation may rest on this revision. A cell that can have no volume has nothing to wait for.
@@ -199,6 +200,7 @@ impl ControllerState {
         let was_validated = self.is_validated();
         self.review_recorders();
         self.nodes.review_validation(&mut self.cx, &self.cell);
+        self.review_use_notes();
         if !was_validated && self.is_validated() {
             self.hide_inherited_growth();
             self.go_on_ending_credits();

@@ -3,8 +3,9 @@
 //! One report is under way at a time, and the next has all that has happened meanwhile. So thousands of guests that connect at
 //! once cost a few commits. Nothing that a connected client does waits for a report.
 //!
-//! While the recorders cannot save, clients are let in all the same, so that they can read. Their uses would be lost with the store,
-//! so they are reported again until a report has been saved.
+//! While the recorders cannot save, clients are let in all the same, so that they can read. Their uses are reported again until a
+//! report has been saved. Their first requests wait until recorders have a note of the volume, so a client that is forgotten with the
+//! store has seen none of its bytes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -43,6 +44,8 @@ pub struct UseReports {
     unreported: RefCell<BTreeMap<FencingToken, Arrival>>,
     /// The uses that only the store has, each with its end if the client may come back.
     unsaved: RefCell<BTreeMap<FencingToken, (Arrival, Option<Departure>)>>,
+    /// The connections that may be served no request yet. A sender is dropped if its client must never be.
+    unkept: RefCell<BTreeMap<FencingToken, oneshot::Sender<()>>>,
     will_repeat: Cell<bool>,
     waiting: RefCell<VecDeque<Event>>,
     serial: Cell<u64>,
@@ -63,6 +66,7 @@ pub struct Use {
     arrival: Arrival,
     /// This is `None` if there is nothing to wait for.
     recorded: Option<Shared<oneshot::Receiver<()>>>,
+    kept: Option<Shared<oneshot::Receiver<()>>>,
     pub conduct: Arc<Conduct>,
 }
 
@@ -84,7 +88,7 @@ impl Conduct {
 
 impl UseReports {
     pub fn new(host: &Host, gateway: &str, controllers: Rc<Controllers>) -> Rc<Self> {
-        let (gate, unreported, unsaved, will_repeat, waiting, serial, is_sending, all_sent) =
+        let (gate, unreported, unsaved, unkept, will_repeat, waiting, serial, is_sending, all_sent) =
             Default::default();
         let (host, gateway) = (host.clone(), gateway.into());
         Rc::new(Self {
@@ -94,6 +98,7 @@ impl UseReports {
             gate,
             unreported,
             unsaved,
+            unkept,
             will_repeat,
             waiting,
             serial,
@@ -125,7 +130,12 @@ impl UseReports {
             None => _ = self.unreported.borrow_mut().insert(arrival.user.id.fencing_token, arrival.clone()),
         }
         let recorded = self.gate.get().map(|_| recorded.shared());
-        Use { reports: self.clone(), arrival, recorded, conduct: Arc::default() }
+        let kept = self.gate.get().map(|_| {
+            let (answer, kept) = oneshot::channel();
+            self.unkept.borrow_mut().insert(arrival.user.id.fencing_token, answer);
+            kept.shared()
+        });
+        Use { reports: self.clone(), arrival, recorded, kept, conduct: Arc::default() }
     }
 
     pub async fn until_all_are_sent(&self) {
@@ -169,10 +179,16 @@ impl UseReports {
         let mut unsaved = self.unsaved.borrow_mut();
         for arrival in report.arrivals {
             let token = arrival.user.id.fencing_token;
-            if noted.is_saved || noted.refused.contains(&token) {
+            let is_refused = noted.refused.contains(&token);
+            if (is_refused || noted.is_kept)
+                && let Some(answer) = self.unkept.borrow_mut().remove(&token).filter(|_| !is_refused)
+            {
+                let _unless_gone = answer.send(());
+            }
+            if noted.is_saved || is_refused {
                 unsaved.remove(&token);
             } else {
-                unsaved.entry(token).or_insert((Arrival { is_served: true, ..arrival }, None));
+                unsaved.entry(token).or_insert((arrival, None)).0.is_served |= noted.is_kept;
             }
         }
         for departure in report.departures {
@@ -204,7 +220,11 @@ impl UseReports {
                 // No other report is under way now, so this brings back no use whose end has been answered.
                 Event::RepeatUnsaved => {
                     self.will_repeat.set(false);
-                    for (arrival, end) in self.unsaved.borrow().values().take(MAX_EVENTS_PER_REPORT) {
+                    let unsaved = self.unsaved.borrow();
+                    let mut all = Vec::from_iter(unsaved.values());
+                    // Those that still wait come first.
+                    all.sort_by_key(|(arrival, _)| arrival.is_served);
+                    for (arrival, end) in all.into_iter().take(MAX_EVENTS_PER_REPORT) {
                         report.arrivals.push(arrival.clone());
                         report.departures.extend(end);
                     }
@@ -234,6 +254,14 @@ impl Use {
             None => true,
         }
     }
+
+    /// Does the same, and waits until the use would outlast the loss of the store.
+    pub async fn is_kept(&self) -> bool {
+        match self.kept.clone() {
+            Some(kept) => kept.await.is_ok(),
+            None => true,
+        }
+    }
 }
 
 impl Drop for Use {
@@ -242,6 +270,7 @@ impl Drop for Use {
         let Conduct { may_come_back, has_written } = &*self.conduct;
         let (is_final, has_written) =
             (!may_come_back.load(Ordering::SeqCst), has_written.load(Ordering::SeqCst));
+        self.reports.unkept.borrow_mut().remove(&fencing_token);
         let unreported = self.reports.unreported.borrow_mut().remove(&fencing_token);
         match unreported {
             Some(arrival) => self.reports.report_guest_gone(arrival, !is_final),

@@ -92,10 +92,10 @@ impl Export {
         self.usage = Some(self.guard.cell.uses.begin(arrival));
     }
 
-    /// Waits until the use is on record, and returns false if the client must not be served.
+    /// Waits until the client may be served requests, and returns false if it must not be.
     pub async fn is_recorded(&self) -> bool {
         match &self.usage {
-            Some(usage) => usage.is_recorded().await,
+            Some(usage) => usage.is_kept().await,
             None => false,
         }
     }

@@ -35,7 +35,10 @@ pub async fn open_for_writes(front: &Front, export: &mut Export) {
 /// This comes first. The writer claims again once it hears of an opening, which shuts the connection out, so nothing slow may follow that.
 pub async fn record_use(export: &mut Export, origin: Option<IpAddr>) -> bool {
     export.begin_use(origin);
-    export.usage.is_none() || export.is_recorded().await
+    match &export.usage {
+        Some(usage) => usage.is_recorded().await,
+        None => true,
+    }
 }
 
 /// Makes a new connection the writer before it has sent anything, if its attachment has the volume and another gateway writes.

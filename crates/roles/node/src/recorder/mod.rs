@@ -15,8 +15,8 @@ use futures::future::select;
 use home::Home;
 use weir_core::StoreId;
 use weir_wire::recorder::{
-    Canvass, Delegate, Delegated, FetchCopy, Kept, Mandate, Record, Recorder, RecorderCall, RecorderError,
-    Standing,
+    Canvass, Delegate, Delegated, FetchCopy, Kept, Mandate, Promise, Record, Recorder, RecorderCall,
+    RecorderError, Standing,
 };
 
 use crate::node::Node;
@@ -29,7 +29,13 @@ const CHECK_EVERY: Duration = Duration::from_secs(10);
 pub async fn serve(node: Rc<Node>) {
     let (store, host, queue) = (node.store(), &node.host, &node.recorder_queue);
     let home = Home::new(store.clone(), node.cache.clone());
-    let mut keeper = Keeper { node: &node, rules: Recorder::new(Kept::default()), home, checks: 0 };
+    let mut keeper = Keeper {
+        node: &node,
+        rules: Recorder::new(Kept::default()),
+        home,
+        checks: 0,
+        has_unwritten_note: false,
+    };
     let mut next_check = host.now() + CHECK_EVERY;
     while !store.is_stopped() {
         let next_call = || queue.calls.borrow_mut().pop_front();
@@ -58,6 +64,8 @@ struct Keeper<'a> {
     rules: Recorder,
     home: Home,
     checks: usize,
+    /// No disk has taken the note of unsaved uses. It is kept in memory until one does, so that new clients can still read.
+    has_unwritten_note: bool,
 }
 
 impl Keeper<'_> {
@@ -102,14 +110,32 @@ impl Keeper<'_> {
             }
         }
         let mut rules = self.rules.clone();
-        let standing = rules.canvass(self.node.host.now(), call)?;
-        if rules.kept() != self.rules.kept()
-            && let Err(error) = self.home.for_writing().await?.promise(&rules.kept().promise).await
-        {
-            return Err(self.after_failure(error).await);
+        let mut standing = rules.canvass(self.node.host.now(), call)?;
+        if rules.kept() != self.rules.kept() || self.has_unwritten_note && call.mandate.is_some() {
+            let ballot = |rules: &Recorder| rules.kept().promise.as_ref().map(|promise| promise.ballot);
+            let (promise, is_new_ballot) =
+                (rules.kept().promise.clone(), ballot(&rules) != ballot(&self.rules));
+            self.has_unwritten_note = match self.write_promise(&promise).await {
+                Ok(()) => false,
+                Err(error) if is_new_ballot => return Err(error),
+                Err(_) => {
+                    // Another device may take it.
+                    let has_failed = self.write_promise(&promise).await.is_err();
+                    rules = self.rules.clone();
+                    standing = rules.canvass(self.node.host.now(), call)?;
+                    has_failed
+                }
+            };
         }
         self.adopt(rules, call.mandate.as_ref());
         Ok(standing)
+    }
+
+    async fn write_promise(&mut self, promise: &Option<Promise>) -> Result<(), RecorderError> {
+        match self.home.for_writing().await?.promise(promise).await {
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.after_failure(error).await),
+        }
     }
 
     async fn record(&mut self, call: &Record, payload: &[u8]) -> Result<(), RecorderError> {
@@ -165,7 +191,7 @@ impl Keeper<'_> {
     /// Goes by what the devices have, unless it remembers a higher promise or label.
     async fn start_afresh(&mut self) {
         let (known, found) = (self.rules.kept().clone(), self.home.search().await);
-        let promise = known.promise.into_iter().chain(found.promise).max_by_key(|promise| promise.ballot);
+        let promise = found.promise.into_iter().chain(known.promise).max_by_key(|promise| promise.ballot);
         let label = known.label.into_iter().chain(found.label).max_by_key(|label| label.rank());
         self.rules = Recorder::new(Kept { promise, label });
     }

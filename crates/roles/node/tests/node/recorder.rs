@@ -26,7 +26,8 @@ fn gate() -> Gate<10> {
 fn mandate(number: u64) -> Mandate {
     thread_local!(static SERIAL: Cell<u64> = const { Cell::new(0) });
     let ballot = Ballot { number, term_nonce: TermNonce(1) };
-    let promise = Promise { store: StoreId(1), ballot, signature: vec![7; 64] };
+    let promise =
+        Promise { store: StoreId(1), ballot, signature: vec![7; 64], unsaved_uses: Default::default() };
     Mandate { promise, serial: SERIAL.replace(SERIAL.get() + 1), pace: None }
 }
 

@@ -12,8 +12,8 @@ use weir_core::compat::Gate;
 use weir_core::{FencingToken, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Arrival, Departure, ReportUses};
-use weir_wire::types::uses::Access;
-use weir_wire::types::writers::{ConnectionId, Whom};
+use weir_wire::types::uses::{Access, User};
+use weir_wire::types::writers::{Attachment, ConnectionId, Whom};
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
@@ -87,6 +87,34 @@ impl Sessions {
         let new = Use { gateway: gateway.into(), session: Some(session), user };
         self.change_uses(cx, volumes, volume, |uses| uses.push(new));
         true
+    }
+
+    /// Gives a volume an absent client of its bare name, and one of each attachment, for those that the store has lost.
+    pub fn note_unknown_client(
+        &mut self,
+        cx: &mut Context,
+        volumes: &mut Volumes,
+        gate: Gate<11>,
+        volume: VolumeId,
+    ) {
+        let (fencing_token, record) = (volumes.issue_fencing_token(cx), &volumes[volume].record);
+        if !record.is_listed {
+            return;
+        }
+        let absent = |attachment: Option<&Attachment>| Use {
+            gateway: attachment.map_or("an unknown gateway", |it| &it.gateway).into(),
+            session: None,
+            user: User {
+                id: ConnectionId { fencing_token, attachment: attachment.map(|it| it.id) },
+                access: Access::Writable,
+                bare_name: attachment.is_none().then(|| record.info.name.clone()),
+                name: "a client that was lost with the metadata store".into(),
+                tenant: None,
+            },
+        };
+        let new = record.writers.attachments.all().map(Some).chain([None]).map(absent);
+        self.uses.entry(volume).or_insert(UsesRecord { gate, uses: Vec::new() });
+        self.change_uses(cx, volumes, volume, |uses| uses.extend(new));
     }
 
     fn note_departure_of_client(

@@ -450,3 +450,19 @@ fn a_client_that_was_let_in_while_the_leader_ran_ahead_keeps_its_volume_after_th
         assert_eq!(cluster.ask(&deletion).is_ok(), says_goodbye, "cut off: {is_cut_off}");
     }
 }
+
+/// Nothing but the store and the gateway could know of it.
+#[test]
+fn a_new_client_reads_only_once_the_leader_reaches_recorders_again() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, 64);
+    let owner = cluster.attach(&volume, 0);
+    owner.write(1..2);
+    cluster.world.run_for(10 * SECOND);
+    (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+    let client = crate::plain_client(&cluster, 0, "disk");
+    let mut read = Box::pin(client.read(0, 4096));
+    assert!(cluster.world.try_block_on(20 * SECOND, &mut read).is_none());
+    cluster.heal();
+    cluster.wait("the read", read).unwrap();
+}

@@ -272,22 +272,28 @@ fn forgetting_a_node_lets_a_takeover_go_on_without_it() {
 
 #[test]
 fn what_a_closed_connection_had_queued_does_not_land_on_a_later_write() {
-    for seed in 0..10 {
-        let cluster = Cluster::new(seed, Shape::roomy(4));
-        let volume = replicated(&cluster, 2, 8);
-        let abandoned = cluster.attach(&volume, 0);
-        abandoned.write(0..8);
-        (0..4).for_each(|node| cluster.process(Node(node)).pause());
-        (0..200).for_each(|_| abandoned.leave_write(0..8));
-        drop(abandoned);
-        cluster.world.run_for(200 * MILLISECOND);
+    // A new client's requests reach the volume only while the leader reaches recorders.
+    for are_stopped in [true, false] {
+        for seed in 0..10 {
+            let cluster = Cluster::new(seed, Shape::roomy(4));
+            let volume = replicated(&cluster, 2, 8);
+            let abandoned = cluster.attach(&volume, 0);
+            abandoned.write(0..8);
+            match are_stopped {
+                true => (0..4).for_each(|node| cluster.process(Node(node)).pause()),
+                false => (0..4).for_each(|node| cluster.partition(Gateway(0), Node(node))),
+            }
+            (0..200).for_each(|_| abandoned.leave_write(0..8));
+            drop(abandoned);
+            cluster.world.run_for(200 * MILLISECOND);
 
-        let guest = cluster.attach(&volume, 0);
-        let write = guest.begin_write(0..8);
-        cluster.heal();
-        assert_eq!(cluster.wait("the write", write), Outcome::Done);
-        cluster.world.run_for(5 * SECOND);
-        guest.verify(0..8);
+            let guest = cluster.attach(&volume, 0);
+            let write = guest.begin_write(0..8);
+            cluster.heal();
+            assert_eq!(cluster.wait("the write", write), Outcome::Done);
+            cluster.world.run_for(5 * SECOND);
+            guest.verify(0..8);
+        }
     }
 }
 

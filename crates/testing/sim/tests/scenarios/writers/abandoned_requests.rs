@@ -41,14 +41,20 @@ fn a_shared_volume_s_write_does_not_wait_in_line_behind_forwarded_ones_whose_cli
 
 #[test]
 fn abandoned_reads_of_nodes_that_are_away_do_not_use_up_a_volume_s_connection_quota() {
-    let cluster = Cluster::new(1, Shape::roomy(4));
-    let volume = replicated(&cluster, 3, 400);
-    cluster.attach(&volume, 0).write(0..1);
-    (0..4).for_each(|node| cluster.process(Node(node)).crash());
+    // A new client's requests reach the volume only while the leader reaches recorders.
+    for are_stopped in [true, false] {
+        let cluster = Cluster::new(1, Shape::roomy(4));
+        let volume = replicated(&cluster, 3, 400);
+        cluster.attach(&volume, 0).write(0..1);
+        match are_stopped {
+            true => (0..4).for_each(|node| cluster.process(Node(node)).crash()),
+            false => (0..4).for_each(|node| cluster.partition(weir_sim::Machine::Gateway(0), Node(node))),
+        }
 
-    keep_giving_up(&cluster, &volume, 0, |guest| drop(guest.begin_read(0..1)));
-    cluster.heal();
-    cluster.attach(&volume, 0).verify(0..1);
+        keep_giving_up(&cluster, &volume, 0, |guest| drop(guest.begin_read(0..1)));
+        cluster.heal();
+        cluster.attach(&volume, 0).verify(0..1);
+    }
 }
 
 /// A client that keeps waiting has its write first in every queue. Those behind it wait in the log's queue, or for an

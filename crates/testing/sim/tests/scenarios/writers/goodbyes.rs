@@ -227,7 +227,6 @@ fn a_goodbye_frees_a_volume_before_the_finish_of_an_upgrade_and_across_it() {
 /// Two of four recorders are away, so a guest connects on the strength of the store. That is then erased or goes back, in a blackout
 /// that takes the gateway too. A leader that has begun meanwhile cannot even write to the copies of the other two.
 #[test]
-#[should_panic(expected = "the disk was rolled back under its guest")]
 fn a_guest_that_connects_while_nothing_can_be_saved_outlasts_its_gateway_and_the_store() {
     for case in 0..16 {
         let [is_leader_new, is_erased, has_failover, is_lost_twice] = [1, 2, 4, 8].map(|bit| case & bit != 0);
@@ -284,4 +283,34 @@ fn a_guest_that_has_come_and_gone_while_nothing_could_be_saved_leaves_no_use_at_
     cluster.heal();
     cluster.world.run_for(30 * SECOND);
     roll_back(&cluster).unwrap();
+}
+
+/// The recorders can only remember the note.
+#[test]
+fn a_guest_that_connects_while_no_disk_takes_writes_can_read_and_outlasts_its_gateway_and_the_store() {
+    for has_blackout in [false, true] {
+        let cluster = with_snapshot(Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..shape() }));
+        cluster.world.run_for(10 * SECOND);
+        let refuse = |bytes| {
+            (0..4).flat_map(|node| cluster.drives_of(node, "")).for_each(|it| it.refuse_writes_to(0..bytes))
+        };
+        refuse(u64::MAX);
+        cluster.world.run_for(20 * SECOND);
+        let before = cluster.stores[0].image();
+        let guest = plain_client(&cluster, 0, "disk");
+        cluster.wait("a read", guest.read(0, 4096)).unwrap();
+        [Controller(0), Gateway(0)].into_iter().for_each(|it| cluster.process(it).lose_power());
+        cluster.stores[0].replace(before.clone());
+        cluster.erase_controllers_disks();
+        refuse(0);
+        cluster.heal();
+        cluster.world.run_for(60 * SECOND);
+        if has_blackout {
+            cluster.black_out();
+            cluster.stores[0].replace(before);
+            cluster.heal();
+            cluster.world.run_for(30 * SECOND);
+        }
+        assert_is_in_use(&cluster);
+    }
 }

@@ -84,22 +84,28 @@ fn what_an_older_connection_has_queued_does_not_land_on_the_trim_of_a_newer_one(
 /// No node answers, so the older connection's write stays in the log, and may yet become visible.
 #[test]
 fn zeroing_a_hole_waits_for_what_an_older_connection_has_sent_to_the_nodes() {
-    for is_whole_block in [true, false] {
-        let (cluster, volume) = one_volume(1);
-        let old = cluster.attach(&volume, 0);
-        old.write(0..8);
-        (0..4).for_each(|node| cluster.process(Node(node)).pause());
-        old.leave_write(0..1);
-        let new = cluster.attach(&volume, 0);
-        let mut zeroing = match is_whole_block {
-            true => new.begin_trim(9..10).boxed_local(),
-            false => new.begin_trim_part(9, 1).boxed_local(),
-        };
-        assert_eq!(cluster.world.try_block_on(SECOND, &mut zeroing), None);
+    // A new client's requests reach the volume only while the leader reaches recorders.
+    for are_stopped in [true, false] {
+        for is_whole_block in [true, false] {
+            let (cluster, volume) = one_volume(1);
+            let old = cluster.attach(&volume, 0);
+            old.write(0..8);
+            match are_stopped {
+                true => (0..4).for_each(|node| cluster.process(Node(node)).pause()),
+                false => (0..4).for_each(|node| cluster.partition(Gateway(0), Node(node))),
+            }
+            old.leave_write(0..1);
+            let new = cluster.attach(&volume, 0);
+            let mut zeroing = match is_whole_block {
+                true => new.begin_trim(9..10).boxed_local(),
+                false => new.begin_trim_part(9, 1).boxed_local(),
+            };
+            assert_eq!(cluster.world.try_block_on(SECOND, &mut zeroing), None);
 
-        cluster.heal();
-        assert_eq!(cluster.wait("the zeroing", zeroing), Outcome::Done);
-        new.verify(0..10);
+            cluster.heal();
+            assert_eq!(cluster.wait("the zeroing", zeroing), Outcome::Done);
+            new.verify(0..10);
+        }
     }
 }
 

@@ -108,7 +108,12 @@ impl Rig {
     fn errand_to(&mut self, name: &str) -> (Errand, Option<Mandate>) {
         let errand @ Errand { serial, pace, .. } = self.cell.errand_to(name);
         let store = self.store.metadata_version.store;
-        let promise = errand.ballot.map(|ballot| Promise { store, ballot, signature: Vec::new() });
+        let promise = errand.ballot.map(|ballot| Promise {
+            store,
+            ballot,
+            signature: Vec::new(),
+            unsaved_uses: Default::default(),
+        });
         (errand, promise.map(|promise| Mandate { promise, serial, pace }))
     }
 }
