@@ -1,4 +1,4 @@
-//! The list of what may leave a leader before the recorders have saved it. `docs/design/recorders.md` has it as a table, and
+//! The list of what may leave a leader before the recorders have saved it. `docs/design/recorders.md` explains it, and
 //! `weir-model` checks it.
 
 /// A kind of answer, news or order.

@@ -22,7 +22,7 @@ use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 
 use self::clients::{Trust, clients_of};
 
-/// The flags that Weir needs on each etcd member. `docs/design/metadata-store.md` gives the reasons.
+/// The flags that Weir needs on each etcd member. `journal/metadata-store.md` gives the reasons.
 pub const ETCD_FLAGS: &[&str] = &[
     "--heartbeat-interval=50",
     "--election-timeout=1200",

@@ -1,6 +1,7 @@
 //! `weir status`: first what needs attention, then where the space goes, then the nodes.
 
 mod cells;
+mod credit;
 mod nodes;
 mod space;
 
@@ -15,36 +16,38 @@ use weir_wire::types::NodeState;
 use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARNING, paint};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Args {
     /// List every node, however many there are
     #[arg(long)]
     all_nodes: bool,
+    /// Also show each node's cache, what the spindles' time goes to, and what could be written without a controller
+    #[arg(long)]
+    details: bool,
 }
 
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let report = client.cluster_status().await?;
-        output.show(&report, || {
-            render(&report.status, &report.cells, report.unready.as_ref(), self.all_nodes)
-        })?;
+        output.show(&report, || render(&report.status, &report.cells, report.unready.as_ref(), &self))?;
         // A script must not take the sums of some cells for those of all.
         let silence = report.cells.into_iter().find_map(|cell| cell.error);
         silence.map_or(Ok(()), |why| Err(why.context("this leaves out a cell").into()))
     }
 }
 
-fn render(status: &Status, cells: &[CellStatus], unready: Option<&Unready>, all_nodes: bool) -> String {
+fn render(status: &Status, cells: &[CellStatus], unready: Option<&Unready>, args: &Args) -> String {
     let sections = [
-        summary(status, cells.len()),
+        summary(status, cells.len(), args.details),
         cells::render(cells),
-        space::render(status) + &unready.map(space::unready).unwrap_or_default(),
-        nodes::render(&status.nodes, all_nodes),
+        space::render(status),
+        if args.details { credit::render(status, unready) } else { String::new() },
+        nodes::render(&status.nodes, args),
     ];
     sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n")
 }
 
-fn summary(status: &Status, cells: usize) -> String {
+fn summary(status: &Status, cells: usize, details: bool) -> String {
     let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
     let verdict = if status.degraded_bytes > 0 {
         paint(BAD.bold(), "Degraded")
@@ -53,10 +56,11 @@ fn summary(status: &Status, cells: usize) -> String {
     } else {
         paint(GOOD.bold(), "Healthy")
     };
+    let extents = if details { format!(" in {}", count(status.extents, "extent")) } else { String::new() };
     let facts = [
         format!("{up} of {} up", count(status.nodes.len(), "node")),
         count(status.gateways.len(), "gateway"),
-        format!("{} in {}", count(status.volumes, "volume"), count(status.extents, "extent")),
+        count(status.volumes, "volume") + &extents,
         if cells > 1 { count(cells, "cell") } else { format!("controller {}", status.active_controller) },
     ];
     let mut text = format!("{verdict}  {}\n", facts.join(&paint(DIM, " · ")));
@@ -76,6 +80,12 @@ fn summary(status: &Status, cells: usize) -> String {
             Size(status.degraded_bytes),
             Size(status.repaired_bytes),
             percent(share(status.repaired_bytes, whole)),
+        );
+    }
+    if !status.warnings.is_empty() {
+        text.push('\n');
+        text.extend(
+            status.warnings.iter().map(|warning| format!("{} {warning}\n", paint(WARNING.bold(), "!"))),
         );
     }
     let snapshots = status.snapshots;
@@ -162,12 +172,6 @@ fn summary(status: &Status, cells: usize) -> String {
             count(scrub.damaged_pieces, "damaged piece"),
         );
     }
-    if !status.warnings.is_empty() {
-        text.push('\n');
-        text.extend(
-            status.warnings.iter().map(|warning| format!("{} {warning}\n", paint(WARNING.bold(), "!"))),
-        );
-    }
     text
 }
 
@@ -185,8 +189,10 @@ fn encryption(report: &weir_commands::status::EncryptionReport) -> Option<String
 #[cfg(test)]
 mod tests {
     use weir_commands::status::{NodeReport, SpaceReport};
+    use weir_core::compat::Added;
     use weir_core::size::TIB;
     use weir_wire::types::NodeLoad;
+    use weir_wire::warning;
 
     use super::*;
 
@@ -221,7 +227,28 @@ mod tests {
     }
 
     fn plain(status: &Status) -> String {
-        anstream::adapter::strip_str(&render(status, &[], None, false)).to_string()
+        anstream::adapter::strip_str(&render(status, &[], None, &Args::default())).to_string()
+    }
+
+    #[test]
+    fn internals_are_shown_only_with_the_details() {
+        let status = Status { credit_bytes: Added::always(TIB), ..cluster(8) };
+        let unready = Unready { gateways_without_credit: vec!["g7".into()], migrating_volumes: Vec::new() };
+        let text = |details| render(&status, &[], Some(&unready), &Args { details, ..Args::default() });
+        for internal in ["credit to write 1.0 TiB", "g7", "extents", "promoted/s"] {
+            assert!(text(true).contains(internal) && !text(false).contains(internal), "{internal}");
+        }
+    }
+
+    #[test]
+    fn warnings_come_before_what_needs_no_attention() {
+        let mut status = Status { warnings: vec![warning!(DiskFailed, "A disk has failed.")], ..cluster(8) };
+        status.snapshots.count = 1;
+        let text = plain(&status);
+        assert!(
+            text.split_once("A disk has failed.").is_some_and(|(_, rest)| rest.contains("Snapshots")),
+            "{text}"
+        );
     }
 
     #[test]

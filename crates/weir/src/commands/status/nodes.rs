@@ -8,6 +8,7 @@ use weir_core::size::Size;
 use weir_wire::types::disk::DiskState;
 use weir_wire::types::{ByCause, NodeLoad, NodeState};
 
+use super::Args;
 use crate::terminal::phrase::{count, percent, share};
 use crate::terminal::{BAD, DIM, GOOD, Table, USED_SPACE, WARNING, paint};
 
@@ -16,28 +17,22 @@ const MAX_GROUPS: usize = 10;
 const MAX_UNHEALTHY: usize = 10;
 const BAR_CELLS: f64 = 20.0;
 
-pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
+pub fn render(nodes: &[NodeReport], &Args { all_nodes, details }: &Args) -> String {
     let Some(largest_bytes) = nodes.iter().map(|node| node.capacity_bytes).max() else {
         return "No node has joined yet.\n".into();
     };
-    let mut table = Table::new([
-        "node",
-        "state",
-        "█ copies ▓ stripes",
-        ">size",
-        ">used",
-        ">reads/s",
-        ">hits",
-        ">promoted/s",
-        ">cached",
-        ">wear",
-        ">flash",
-        ">spindles",
-        "disks",
-    ]);
-    let mut footnote = "wear: writes of the whole flash a day, at this rate. flash, spindles: the share of the time that they are busy".to_owned();
-    let mut add = |name: String, nodes: &[&NodeReport]| table.row(row(name, nodes, largest_bytes));
-    if list_all || nodes.len() <= MAX_LISTED {
+    let cache = [">reads/s", ">hits", ">promoted/s", ">cached", ">wear"].into_iter().filter(|_| details);
+    let mut table = Table::new(
+        ["node", "state", "█ copies ▓ stripes", ">size", ">used"].into_iter().chain(cache).chain([
+            ">flash",
+            ">spindles",
+            "disks",
+        ]),
+    );
+    let wear = if details { "wear: writes of the whole flash a day, at this rate. " } else { "" };
+    let mut footnote = format!("{wear}flash, spindles: the share of the time that they are busy");
+    let mut add = |name: String, nodes: &[&NodeReport]| table.row(row(name, nodes, largest_bytes, details));
+    if all_nodes || nodes.len() <= MAX_LISTED {
         nodes.iter().for_each(|node| add(name(node), &[node]));
     } else {
         let (mut sound, unhealthy): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
@@ -57,7 +52,8 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
         }
         footnote += "\nA group shows its average node. --all-nodes lists each.";
     }
-    format!("{table}{}{}\n", spindle_time(nodes), paint(DIM, footnote))
+    let spindle_time = if details { spindle_time(nodes) } else { String::new() };
+    format!("{table}{spindle_time}{}\n", paint(DIM, footnote))
 }
 
 /// Returns a line on what keeps the average node's spindles busy, unless they are idle.
@@ -89,7 +85,7 @@ fn name(node: &NodeReport) -> String {
 }
 
 /// Returns a row with the average of `nodes`, which are all in one state.
-fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
+fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64, details: bool) -> Vec<String> {
     let mean =
         |of: &dyn Fn(&NodeReport) -> f64| nodes.iter().map(|n| of(n)).sum::<f64>() / nodes.len() as f64;
     let bytes = |of: fn(&NodeReport) -> u64| mean(&|node| of(node) as f64) as u64;
@@ -103,7 +99,7 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
         Size(capacity).to_string(),
         percent(share(used, capacity)),
     ];
-    if nodes[0].state == NodeState::Up {
+    if nodes[0].state == NodeState::Up && details {
         let reads = load(|load| load.reads_per_second);
         let hits = load(|load| load.reads_per_second * load.flash_hit_ratio);
         cells.extend([
@@ -112,6 +108,10 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
             Size(load(|load| load.promoted_bytes_per_second) as u64).to_string(),
             Size(bytes(|node| node.load.cached_bytes)).to_string(),
             format!("{:.1}", load(|load| load.flash_writes_per_day.get().copied().unwrap_or(0.0))),
+        ]);
+    }
+    if nodes[0].state == NodeState::Up {
+        cells.extend([
             percent(load(|load| load.flash_busy_share)),
             percent(load(|load| load.spindle_busy_share)),
             format!(

@@ -1,8 +1,6 @@
 //! Shows, for each policy, what can really be written and where the rest of the raw space goes.
 
 use anstyle::Style;
-use weir_admin::phrase::some_of;
-use weir_commands::admin::Unready;
 use weir_commands::status::{SpaceReport, Status};
 use weir_core::size::Size;
 
@@ -21,9 +19,7 @@ struct Part {
 
 const PARTS: [Part; 7] = [
     Part { name: "stored, with its redundancy", glyph: "█", style: USED_SPACE, bytes: |s| s.stored_bytes },
-    Part {
-        name: "garbage, until it is cleaned", glyph: "▚", style: USED_SPACE, bytes: |s| s.garbage_bytes
-    },
+    Part { name: "garbage, until it is freed", glyph: "▚", style: USED_SPACE, bytes: |s| s.garbage_bytes },
     Part { name: "can be written", glyph: "▓", style: GOOD, bytes: |s| s.writable_bytes },
     Part { name: "its other copies", glyph: "░", style: GOOD, bytes: |s| s.redundancy_bytes },
     Part { name: "headroom to rebuild a loss", glyph: "▒", style: WARNING, bytes: |s| s.headroom_bytes },
@@ -40,11 +36,10 @@ pub fn render(status: &Status) -> String {
         format!("{} with {copies} copies", paint(style.bold(), Size(space.writable_bytes)))
     });
     let mut text = format!(
-        "{}  {}\n{}{}\n",
+        "{}  {}\n{}\n",
         paint(BOLD, "Free"),
         free.collect::<Vec<_>>().join(", or "),
-        once_striped(status),
-        credit(status)
+        once_striped(status)
     );
     for (copies, space) in &status.space {
         text += &format!("{}  {}\n", paint(DIM, format_args!("{copies} copies")), bar(space));
@@ -70,26 +65,6 @@ fn once_striped(status: &Status) -> String {
     }
     let sizes = Vec::from_iter(status.free_once_striped_bytes.values().map(|&bytes| Size(bytes).to_string()));
     format!("      About {} will fit, given time for cold data to be striped.\n", sizes.join(" or "))
-}
-
-fn credit(status: &Status) -> String {
-    match status.credit_bytes.get() {
-        None | Some(0) => String::new(),
-        Some(&bytes) => {
-            format!("      Gateways have credit to write {} without a controller.\n", Size(bytes))
-        }
-    }
-}
-
-pub fn unready(Unready { gateways_without_credit, migrating_volumes }: &Unready) -> String {
-    let line = |(names, what): (&Vec<String>, &str)| {
-        (!names.is_empty()).then(|| format!("      Without a controller, {what} {}.\n", some_of(names)))
-    };
-    let lines = [
-        (gateways_without_credit, "writes would wait for lack of credit at"),
-        (migrating_volumes, "a migration's target could not begin to write"),
-    ];
-    lines.into_iter().filter_map(line).collect()
 }
 
 fn total(space: &SpaceReport) -> u64 {
