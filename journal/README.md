@@ -42,6 +42,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [log-or-in-place](log-or-in-place.md): why a volume is a log of sealed extents
 - [logs-into-stripes](logs-into-stripes.md): the roofline of a full cell, and deleting copies before they are destaged
 - [mirrors](mirrors.md): copies between cells and clusters, which site may write, and the failback
+- [moves](moves.md): moving a volume that has no client to another cell, and draining a cell
 - [nearly-full-cells](nearly-full-cells.md): where the last room goes, and hot volumes behind a slow store
 - [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
 - [nvme-hosts](nvme-hosts.md): why no NVMe host takes an attachment over from another, and how a host is recognised

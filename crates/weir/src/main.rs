@@ -116,6 +116,9 @@ enum Command {
     /// Name the other clusters that mirrors lead to
     #[command(subcommand)]
     Remote(commands::remote::Command),
+    /// Empty a cell into the others
+    #[command(subcommand)]
+    Cell(commands::cell::Command),
     /// List tenants, and set their quotas
     #[command(subcommand)]
     Tenant(commands::tenant::Command),
@@ -262,6 +265,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Backup(command) => command.run(&client()?, output).await,
         Command::Mirror(command) => command.run(&client()?, output).await,
         Command::Remote(command) => command.run(&client()?, output).await,
+        Command::Cell(command) => command.run(&client()?, output).await,
         Command::Tenant(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,

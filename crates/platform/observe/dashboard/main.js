@@ -121,6 +121,14 @@ function showMirrors({ mirrors }) {
   say("mirrors-note", `This site has ${count(mirrors.standbys, "standby")}. The longest lag is ${count(mirrors.longest_lag_seconds, "second")}.`);
 }
 
+function showMoves({ moves }) {
+  byId("moves").hidden = !moves?.leaving && !moves?.draining_cells;
+  if (!moves) return;
+  say("moves-figure", count(moves.leaving, "volume"));
+  say("moves-words", "on the way to another cell");
+  say("moves-note", moves.draining_cells ? `${count(moves.draining_cells, "cell")} being drained.` : "");
+}
+
 function showWater() {
   if (!latest) return;
   // Three copies need a fourth failure domain to rebuild on.
@@ -146,7 +154,7 @@ async function follow(file, show, fail) {
 
 function showStatus(status) {
   latest = status;
-  [showSummary, showRepair, showLoad, showSnapshots, showBackups, showMirrors, showWater].forEach((show) => show(latest));
+  [showSummary, showRepair, showLoad, showSnapshots, showBackups, showMirrors, showMoves, showWater].forEach((show) => show(latest));
   document.body.className = "";
 }
 

@@ -22,6 +22,7 @@ use crate::mirrors::{
     ChangeMirror, CreateMirror, DescribeForMirror, Description, InquireAtRemote, Letter, ListMirrors,
     MirrorReport, Reply, TryRemote,
 };
+use crate::moves::{CancelMove, DrainCell, ListMoves, MoveId, Moves, StartMove};
 use crate::names::{
     CheckNameIsUnused, DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, ListHeldNames,
     NoteOutlived, PurgeVolumes, ReleaseNames, RenameVolume, UndeleteVolume,
@@ -113,6 +114,10 @@ weir_rpc::service! {
         2440: AskToRead by Mover | Mirror => Answer<Reading>,
         2441: DescribeForMirror by Mirror => Outcome<Description>,
         2442: Letter by Mirror => Outcome<Reply>,
+        2450: StartMove by Controller | Operator | Platform => Outcome<MoveId>,
+        2451: CancelMove by Operator | Platform => Outcome<()>,
+        2452: DrainCell by Operator => Outcome<()>,
+        2453: ListMoves by Controller | Operator | Platform | Backup | Reader => Answer<Moves>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
         446: FlattenVolume by Operator | Platform => Outcome<()>,

@@ -174,6 +174,9 @@ impl AdminCall {
             Self::ChangeMirror(call, _) => {
                 Change::of([call.mirror.to_string()], format!("{:?}", call.change))
             }
+            Self::StartMove(call, _) => Change::of([name_of(call.volume)], format!("to cell {}", call.to)),
+            Self::CancelMove(call, _) => Change::of([name_of(call.volume)], ""),
+            Self::DrainCell(call, _) => Change::of([call.cell.to_string()], flag("cancel", !call.is_on)),
             Self::CancelShipment(call, _) => Change::of([call.id.to_string()], ""),
             Self::SetBackupSchedule(call, _) => {
                 Change::of([name_of(call.volume)], format!("{:?} {:?}", call.target, call.plan))

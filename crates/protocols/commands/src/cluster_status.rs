@@ -1,7 +1,8 @@
 //! Adds up the statuses of several cells into one for the cluster.
 
-use weir_wire::Warning;
+use weir_wire::{Warning, warning};
 
+use crate::moves::MovesReport;
 use crate::status::{EncryptionReport, LeftOut, RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {
@@ -9,12 +10,31 @@ impl Status {
     pub fn of_cells<'a>(cells: impl IntoIterator<Item = (usize, &'a Status)>) -> Status {
         let in_cell =
             |cell, warning: &Warning| warning.clone().cell(cell).reworded(|it| format!("cell {cell}: {it}"));
-        let labelled = cells.into_iter().map(|(cell, status)| Status {
+        let cells = Vec::from_iter(cells);
+        let labelled = cells.iter().copied().map(|(cell, status)| Status {
             warnings: status.warnings.iter().map(|warning| in_cell(cell, warning)).collect(),
             no_bound_reason: status.no_bound_reason.as_ref().map(|why| format!("in cell {cell}, {why}")),
             ..status.clone()
         });
-        labelled.reduce(Status::plus).unwrap_or_default()
+        let mut sum = labelled.reduce(Status::plus).unwrap_or_default();
+        sum.warnings
+            .extend(cells.iter().filter_map(|(cell, it)| Some(in_cell(*cell, &it.propose_move(&cells)?))));
+        sum
+    }
+
+    /// A volume takes no clients while it moves, so nothing moves unasked. The other cell must keep more room than this one gains.
+    fn propose_move(&self, cells: &[(usize, &Status)]) -> Option<Warning> {
+        let volume = self.moves.get()?.candidate.as_ref()?;
+        let free_in = |it: &Status| it.free_bytes.get(&volume.copies.to_string()).copied().unwrap_or(0);
+        let open = cells.iter().filter(|(_, it)| it.moves.get().is_some_and(|it| it.draining_cells == 0));
+        let (to, roomiest) = open.max_by_key(|(_, it)| free_in(it))?;
+        let (name, left_bytes) = (&volume.name, free_in(roomiest).saturating_sub(volume.stored_bytes));
+        let proposal = warning!(
+            MoveProposed,
+            "`weir volume move {name} --cell {to}` would free about {}, once the old copy is purged. That volume has no client.",
+            weir_core::size::Size(volume.stored_bytes)
+        );
+        (left_bytes > free_in(self).saturating_add(volume.stored_bytes)).then(|| proposal.volume(name))
     }
 
     fn plus(mut self, other: Status) -> Status {
@@ -74,11 +94,22 @@ impl Status {
             snapshots: self.snapshots.plus(other.snapshots),
             deleted: self.deleted.plus(other.deleted),
             mirrors: self.mirrors.map(|it| it.plus(other.mirrors.get().copied().unwrap_or_default())),
+            moves: self.moves.map(|it| it.plus(&other.moves.get().cloned().unwrap_or_default())),
             backups: self.backups.map(|it| it.plus(other.backups.get().copied().unwrap_or_default())),
             extents: self.extents + other.extents,
             gateways: self.gateways,
             nodes: self.nodes,
             warnings: self.warnings,
+        }
+    }
+}
+
+impl MovesReport {
+    fn plus(self, other: &Self) -> Self {
+        Self {
+            leaving: self.leaving + other.leaving,
+            draining_cells: self.draining_cells + other.draining_cells,
+            candidate: None,
         }
     }
 }

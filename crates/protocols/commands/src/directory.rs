@@ -14,6 +14,7 @@ use weir_wire::types::{Answer, Outcome, VolumeInfo};
 
 use crate::admin::ListCells;
 use crate::guarded::{GrowIfUnchanged, IfUnchanged, Revisions};
+use crate::moves::{Arrival, GetManifest, TakeStep};
 use crate::names::{AwaitArrival, CheckIsStaying, DeleteAndPurge, RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
@@ -54,6 +55,8 @@ weir_rpc::service! {
         1431: ChangeAdmitted by Controller => Outcome<Marking>,
         731: GrowAdmitted by Controller => Outcome<Marking>,
         1942: GrowAdmittedIfUnchanged by Controller => Outcome<Marking>,
+        2454: GetManifest by Controller => Outcome<Vec<u8>>,
+        2455: TakeStep by Controller => Outcome<()>,
     }
 }
 
@@ -184,6 +187,8 @@ pub struct VolumeList {
     pub gone: Added<10, Vec<String>>,
     /// All the names that the cell holds, since they were freed under a client.
     pub held: Added<11, HeldNames>,
+    /// This is there if the cell has moves, or is being drained. It has those that lead here.
+    pub moves: Added<11, Vec<Arrival>>,
 }
 
 /// A cell's copy of the whole cluster's quotas.

@@ -92,9 +92,10 @@ impl Holds {
         if self.0.is_empty() {
             return Ok(());
         }
-        let remedies = [(MIRROR_HOLD, "mirror end"), (BACKUP_HOLD, "backup cancel")];
-        let remedy =
-            remedies.iter().find(|it| self.0.contains_key(it.0)).map_or("snapshot release", |it| it.1);
+        let remedies =
+            [(MIRROR_HOLD, "mirror end"), (BACKUP_HOLD, "backup cancel"), ("(move ", "volume move --cancel")];
+        let remedy = remedies.iter().find(|it| self.0.keys().any(|name| name.starts_with(it.0)));
+        let remedy = remedy.map_or("snapshot release", |it| it.1);
         let all = Vec::from_iter(self.0.iter().map(|(name, owner)| format!("the {owner}'s hold '{name}'")));
         let why = refusal!(
             SnapshotHeld,

@@ -14,6 +14,7 @@ pub mod guarded;
 pub mod health_report;
 pub mod holds;
 pub mod mirrors;
+pub mod moves;
 pub mod names;
 pub mod pages;
 pub mod recovery;

@@ -12,6 +12,7 @@ use weir_wire::types::{Counters, NodeLoad, NodeState};
 use weir_wire::{Subject, Warning, WarningCode};
 
 use crate::mirrors::MirrorsReport;
+use crate::moves::MovesReport;
 use crate::shipments::BackupsReport;
 use crate::upgrade::UpgradeReport;
 use crate::volumes::Compression;
@@ -71,6 +72,8 @@ pub struct Status {
     pub backups: Added<11, BackupsReport>,
     #[serde(default)]
     pub mirrors: Added<11, MirrorsReport>,
+    #[serde(default)]
+    pub moves: Added<11, MovesReport>,
     pub extents: u64,
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeReport>,

@@ -84,6 +84,11 @@ pub struct VolumeReport {
 pub enum ClosedFor {
     Restore,
     Mirror,
+    /// It is moving to another cell.
+    Leaving,
+    Arriving,
+    /// Its snapshot is the copy of one in another cell, from which volumes that have moved here were cloned.
+    Template,
 }
 
 impl ClosedFor {
@@ -91,6 +96,9 @@ impl ClosedFor {
         match self {
             Self::Restore => "restore",
             Self::Mirror => "mirror",
+            Self::Leaving => "leaving",
+            Self::Arriving => "arriving",
+            Self::Template => "template",
         }
     }
 }

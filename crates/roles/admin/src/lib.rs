@@ -21,6 +21,7 @@ pub mod extents;
 pub mod lookup;
 pub mod metadata;
 pub mod mirrors;
+pub mod moves;
 pub mod nodes;
 mod page;
 pub mod phrase;

@@ -37,6 +37,7 @@ pub mod fences;
 pub mod grants;
 pub mod leases;
 pub mod mirrors;
+pub mod moves;
 pub mod nvme_hosts;
 pub mod recorders;
 pub mod running_ahead;

@@ -23,6 +23,7 @@
 //! | Volumes that rest between writes are refused no overwrite, however small the nodes' tables | [`run_resting`] |
 //! | A restored volume is exactly one snapshot of its source, whatever dies or is deleted meanwhile | [`backups::run_with_backups`] |
 //! | A promoted mirror is its source at one instant, and a switchover or a failback loses nothing | [`mirrors::run_with_mirrors`] |
+//! | A volume that moves between cells loses no write and no snapshot | [`moves::run_with_moves`] |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
@@ -39,6 +40,7 @@ mod guest;
 mod history;
 mod lifelike;
 pub mod mirrors;
+pub mod moves;
 mod nemesis;
 mod outages;
 mod promised_room;

@@ -115,6 +115,9 @@ struct Kind {
     /// A VM goes back and forth between two sites, while every process of both dies.
     #[arg(long, group = "twist")]
     mirrors: bool,
+    /// Volumes go back and forth between cells, while every process dies.
+    #[arg(long, group = "twist")]
+    moves: bool,
 }
 
 impl Kind {
@@ -123,6 +126,7 @@ impl Kind {
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
             _ if self.backups => weir_sim::backups::run_with_backups(seed),
+            _ if self.moves => weir_sim::moves::run_with_moves(seed),
             _ if self.mirrors => weir_sim::mirrors::run_with_mirrors(seed),
             _ if self.resting => weir_sim::run_resting(seed),
             _ if self.commands => println!("{:?}", weir_sim::run_with_commands(seed)),
@@ -152,6 +156,7 @@ impl Kind {
             (self.full, "--full"),
             (self.backups, "--backups"),
             (self.mirrors, "--mirrors"),
+            (self.moves, "--moves"),
             (self.resting, "--resting"),
             (self.commands, "--commands"),
             (self.lifelike, "--lifelike"),

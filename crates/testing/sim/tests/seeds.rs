@@ -54,6 +54,14 @@ fn every_restored_volume_is_one_snapshot_of_its_source() {
 }
 
 #[test]
+fn volumes_that_move_between_cells_lose_nothing() {
+    for seed in drawn(0..8) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::moves::run_with_moves(seed));
+        assert!(outcome.is_ok(), "replay with: {} --moves", replay_command(seed));
+    }
+}
+
+#[test]
 fn every_promoted_mirror_is_its_source_at_one_instant() {
     for seed in drawn(0..8) {
         let outcome = std::panic::catch_unwind(|| weir_sim::mirrors::run_with_mirrors(seed));

@@ -5,6 +5,7 @@ pub mod backup;
 pub mod bench;
 pub mod ca;
 mod caps;
+pub mod cell;
 pub mod disk;
 pub mod extents;
 pub mod go_on;

@@ -9,7 +9,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anstyle::{AnsiColor, Style};
 use anyhow::{Context, Result, bail, ensure};
-pub use progress::{Progress, ProgressUpdate, Unit, progress_bar};
+pub use progress::{Progress, ProgressUpdate, Unit, progress_bar, progress_with_trouble};
 use serde::Serialize;
 pub use table::Table;
 use weir_admin::Listing;

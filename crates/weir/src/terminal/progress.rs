@@ -58,3 +58,14 @@ pub fn progress_bar(doing: String) -> impl Fn(weir_admin::Progress) {
     let bar = Progress::default();
     move |progress| bar.show(ProgressUpdate::in_bytes(doing.clone(), progress))
 }
+
+/// Works like [`progress_bar`], and says what holds the job up whenever that changes.
+pub fn progress_with_trouble(doing: String) -> impl Fn(weir_admin::Progress, Option<&str>) {
+    let (bar, said) = (Progress::default(), std::cell::RefCell::new(String::new()));
+    move |progress, trouble| {
+        if let Some(why) = trouble.filter(|&why| said.replace(why.into()) != why) {
+            bar.say(&format!("Waiting: {why}"));
+        }
+        bar.show(ProgressUpdate::in_bytes(doing.clone(), progress));
+    }
+}

@@ -15,6 +15,7 @@ const STATES: [(NodeState, &str); 3] =
 pub fn report(metrics: &mut MetricSet, status: &Status) {
     let backups = status.backups.get().copied().unwrap_or_default();
     let mirrors = status.mirrors.get().copied().unwrap_or_default();
+    let moves = status.moves.get().cloned().unwrap_or_default();
     let plain = [
         ("degraded_bytes", "Data that lacks its full redundancy.", status.degraded_bytes),
         (
@@ -74,6 +75,8 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
             "The highest age of any mirror's newest whole state.",
             mirrors.longest_lag_seconds,
         ),
+        ("leaving_volumes", "Volumes that are moving to another cell.", moves.leaving),
+        ("draining", "1 while the cell is being drained.", moves.draining_cells),
         ("extents", "Extents.", status.extents),
         ("gateways", "Gateways that are renewing their leases.", status.gateways.len() as u64),
     ];

@@ -38,6 +38,7 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(settings::reserve_space))
         .routes(routes!(settings::set_policy))
         .routes(routes!(settings::set_tenant))
+        .routes(routes!(settings::move_volume))
         .routes(routes!(settings::rename_volume))
         .routes(routes!(attachments::list_clients))
         .routes(routes!(snapshots::list_snapshots))

@@ -1,4 +1,4 @@
-//! Changes a volume's size, caps, policy, tenant and name.
+//! Changes a volume's size, caps, policy, tenant, cell and name.
 
 use std::num::{NonZeroU32, NonZeroU64};
 
@@ -8,13 +8,14 @@ use utoipa::ToSchema;
 use weir_admin::caps::CapsChange;
 use weir_admin::{Client, Named};
 use weir_commands::names::RenameVolume;
+use weir_core::CellId;
 use weir_wire::types::usage;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Reply;
 use super::volumes::Volume;
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Holder, Id, Name, Unchanged};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Unchanged, named};
 
 /// Makes a change, and returns the volume as it is afterwards.
 async fn changed<T>(
@@ -193,6 +194,27 @@ pub async fn set_tenant(
 ) -> Reply<Volume> {
     let tenant = new.tenant.map(|name| name.0);
     changed(caller, seen.volume(name), async |client, volume| client.set_tenant(volume, tenant).await).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewCell {
+    cell: u16,
+}
+
+/// Move a volume that has no client to another cell
+///
+/// It returns at once. Until the move has ended, `closed_for` is `leaving`, and the volume takes no clients. Then `cell` shows whether
+/// it has moved, and if so it has a new `id` and `lasting_id`. Naming the cell that it is leaving calls the move off.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/cell", params(("volume" = Name, Path), Guard), request_body = NewCell, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn move_volume(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+    Body(NewCell { cell }): Body<NewCell>,
+) -> Reply<Volume> {
+    let order = async move |client: &Client, volume: &Named| client.move_volume(volume, CellId(cell)).await;
+    changed(caller, named(name, id), order).await
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -57,7 +57,8 @@ pub struct Volume {
     origin: Option<String>,
     /// How many snapshots it has.
     snapshots: u64,
-    /// Why nobody can use it: `restore` until that is whole, or `mirror` while this site is not the primary.
+    /// Why nobody can use it: `restore` until that is whole, `mirror` while this site is not the primary, or `leaving` while it moves.
+    /// `arriving` and `template` mark the volumes that moves make for themselves.
     #[schema(required)]
     closed_for: Option<String>,
     attachments: Vec<Attachment>,

@@ -106,6 +106,15 @@ impl CellInfo {
         self.record.unsettled.get().filter(|_| cx.config.has_directory)
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.record.is_draining.get().is_some()
+    }
+
+    pub fn set_draining(&mut self, cx: &mut Context, gate: Option<weir_core::compat::Gate<11>>) {
+        self.record.is_draining = gate.map_or_else(Added::default, |gate| Added::new(gate, ()));
+        self.save(cx);
+    }
+
     pub fn set_unsettled(&mut self, cx: &mut Context, unsettled: Unsettled) {
         self.record.unsettled = Added::always(unsettled);
         self.save(cx);

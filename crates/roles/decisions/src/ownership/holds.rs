@@ -26,10 +26,14 @@ impl Volumes {
         check_hold_name(&call.name)?;
         let changed = call.snapshots.iter().map(|&id| Ok((id, self.holds_after(id, call, by)?)));
         for (id, holds) in changed.collect::<Result<Vec<_>, AdminError>>()? {
-            self.volume_mut(id).record.holds = Added::new(gate, holds);
-            self.save_volume(cx, id);
+            self.set_holds(cx, id, Added::new(gate, holds));
         }
         Ok(())
+    }
+
+    pub fn set_holds(&mut self, cx: &mut Context, id: VolumeId, holds: Added<11, Holds>) {
+        self.volume_mut(id).record.holds = holds;
+        self.save_volume(cx, id);
     }
 
     pub fn hold_for_shipment(
@@ -66,6 +70,7 @@ impl Volumes {
         let gone = || refusal!(VolumeChanged, "a snapshot has just been deleted");
         let record = &self.listed_snapshot(id).ok_or_else(gone)?.record;
         let (snapshot, mut holds) = (&record.info.name, record.holds.get().cloned().unwrap_or_default());
+        self.check_is_not_moving(id)?;
         match call.action {
             HoldAction::Place if is_passing(snapshot) => {
                 let why =

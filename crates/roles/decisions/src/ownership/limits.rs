@@ -174,7 +174,7 @@ impl Volumes {
         cell.check_store(cx.now)?;
         let volume = &self[self.find(name)?];
         let mut info = volume.record.info.clone();
-        self.check_is_not_vacated(info.id)?;
+        self.check_takes_changes(info.id)?;
         alter(&mut info)?;
         self.revise(cx, sessions, info.id, |old| *old = info);
         Ok(())

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use weir_commands::mirrors::MirrorId;
+use weir_commands::moves::MoveId;
 use weir_commands::shipments::ShipmentId;
 use weir_core::compat::ClusterVersion;
 use weir_core::{CellId, ExtentId, ExtentNumber, NodeId, PieceId, SessionId, VolumeId};
@@ -59,6 +60,7 @@ pub enum Key {
     /// Another cluster.
     Remote(u64),
     Mirror(MirrorId),
+    Move(MoveId),
 }
 
 impl Key {
@@ -79,6 +81,7 @@ impl Key {
                 | Key::BackupSchedule(_)
                 | Key::Remote(_)
                 | Key::Mirror(_)
+                | Key::Move(_)
         ) {
             11
         } else {
@@ -120,6 +123,7 @@ impl Key {
             ("shipment", id) => Key::Shipment(ShipmentId(id.parse().ok()?)),
             ("backups", number) => Key::BackupSchedule(number.parse().ok()?),
             ("remote", number) => Key::Remote(number.parse().ok()?),
+            ("move", id) => Key::Move(MoveId(id.parse().ok()?)),
             ("mirror", id) => Key::Mirror(MirrorId(id.parse().ok()?)),
             ("v", id) => Key::Volume(volume(id)?),
             ("t", id) => Key::Version(volume(id)?),
@@ -170,6 +174,7 @@ impl fmt::Display for Key {
             Key::Shipment(id) => write!(f, "shipment/{}", id.0),
             Key::BackupSchedule(number) => write!(f, "backups/{number}"),
             Key::Remote(number) => write!(f, "remote/{number}"),
+            Key::Move(id) => write!(f, "move/{}", id.0),
             Key::Mirror(id) => write!(f, "mirror/{}", id.0),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),

@@ -10,6 +10,7 @@ mod key;
 mod keys;
 mod locked;
 mod mirrors;
+mod moves;
 mod objections;
 mod restore;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub use key::{Key, check_readable_at};
 pub use keys::KeyRecord;
 pub use locked::Locked;
 pub use mirrors::{Member, MirrorRecord, Moment, Point, RemoteRecord, Round, RoundCopies};
+pub use moves::{Carried, Manifest, MoveRecord};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
@@ -53,7 +55,6 @@ use weir_core::{
     SessionId, Term, VolumeId,
 };
 use weir_format::protection::KeyId;
-use weir_wire::AdminError;
 use weir_wire::control::versions::Holding;
 use weir_wire::control::{Garbage, NodeProfile, RunId};
 use weir_wire::types::credit::Credit;
@@ -97,6 +98,7 @@ pub struct CellRecord {
     pub is_begun: Added<11, ()>,
     /// This is set once the cell has had a cold extent.
     pub next_cold_number: Added<11, ExtentNumber>,
+    pub is_draining: Added<11, ()>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -332,15 +334,6 @@ impl VolumeRecord {
         self.first_id.get().copied().unwrap_or(self.info.id)
     }
 
-    /// Movers use the others.
-    pub fn is_for_guests(&self) -> bool {
-        !self.info.is_snapshot && self.closed.get().is_none()
-    }
-
-    pub fn check_is_open(&self) -> Result<(), AdminError> {
-        self.closed.get().map_or(Ok(()), |it| Err(it.refusal(&self.info.name)))
-    }
-
     /// Whether it only keeps the extents of a version that is gone, until those have been deleted too.
     pub fn is_remains(&self) -> bool {
         self.purged_at == Some(Duration::ZERO)
@@ -506,6 +499,7 @@ impl Records {
             Key::Shipment(id) => set(&mut self.shipping.shipments, id, decode(key, value)?),
             Key::BackupSchedule(number) => set(&mut self.shipping.schedules, number, decode(key, value)?),
             Key::Remote(number) => set(&mut self.shipping.remotes, number, decode(key, value)?),
+            Key::Move(id) => set(&mut self.shipping.moves, id, decode(key, value)?),
             Key::Mirror(id) => set(&mut self.shipping.mirrors, id, decode(key, value)?),
             Key::Inconsistent(id) => match decode(key, value)? {
                 Some(()) => _ = self.inconsistent.insert(id),

@@ -8,14 +8,15 @@
 use std::collections::BTreeMap;
 
 use weir_commands::directory::Unsettled;
+use weir_commands::moves::Stage;
 use weir_commands::volumes::ClosedFor;
 use weir_core::compat::Added;
 use weir_core::{CellId, ExtentId, ExtentNumber, PieceId, TermNonce};
 use weir_metastore::Backup;
 
 use super::{
-    AcceptedLoss, CellRecord, Closed, Contents, Key, MAX_NUMBER, RecordError, Records, RosterRecord, Writers,
-    delete, put,
+    AcceptedLoss, CellRecord, Closed, Contents, Key, MAX_NUMBER, MoveRecord, RecordError, Records,
+    RosterRecord, Writers, delete, put,
 };
 
 pub const SKIPPED_PIECES: u64 = 1 << 52;
@@ -104,7 +105,25 @@ pub fn restore(
         given_up.extend(mirror.members.iter().filter_map(|it| Some((it.volume?, mirror.gate))));
         changes.push(put(Key::Mirror(id), &mirror));
     }
+    // A copy that had not arrived may hold the only bytes of a volume that has left its cell since. It becomes an ordinary one.
+    let (mut strays, mut stray_snapshots) = (Vec::new(), Vec::new());
+    for (id, record) in records.shipping.moves {
+        match record.stage.restored() {
+            Some(stage) => changes.push(put(Key::Move(id), &MoveRecord { stage, ..record })),
+            None => {
+                changes.push(delete(Key::Move(id)));
+                changes.extend(record.shipment.map(|it| delete(Key::Shipment(it))));
+                strays.extend(matches!(record.stage, Stage::Whole(_)).then_some(record.volume));
+                stray_snapshots.extend(record.made);
+            }
+        }
+    }
     for (id, mut volume) in records.volumes {
+        if strays.contains(&volume.lasting_id()) {
+            volume.closed = Added::default();
+        } else if stray_snapshots.contains(&id) {
+            volume.holds = Added::default();
+        }
         if let Some(&gate) = given_up.get(&volume.lasting_id()) {
             volume.closed =
                 Added::new(gate, Closed { purpose: ClosedFor::Mirror, contents: Contents::AsClosed });

@@ -46,7 +46,7 @@ fn formats_match_their_samples() {
             inconsistent: _,
             wrong_parity,
             disputes,
-            shipping: super::ShippingRecords { targets, shipments, schedules, remotes, mirrors },
+            shipping: super::ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves },
         } = Records::default();
         one(samples, "cell", cell);
         one(samples, "jury", rollback_quorum);
@@ -72,6 +72,7 @@ fn formats_match_their_samples() {
         table(samples, "backups/1", schedules);
         table(samples, "remote/1", remotes);
         table(samples, "mirror/1", mirrors);
+        table(samples, "move/1", moves);
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);
         table(samples, "x/1.2.3", extents);

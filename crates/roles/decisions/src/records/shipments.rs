@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_commands::copies::Original;
 use weir_commands::mirrors::MirrorId;
+use weir_commands::moves::MoveId;
 use weir_commands::schedules::Plan;
 use weir_commands::shipments::{Backup, Place, ShipmentId, Target};
 use weir_commands::volumes::ClosedFor;
@@ -14,7 +15,7 @@ use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
-use super::{Locked, MirrorRecord, RemoteRecord};
+use super::{Locked, MirrorRecord, MoveRecord, RemoteRecord, VolumeRecord};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShippingRecords {
@@ -23,6 +24,7 @@ pub struct ShippingRecords {
     pub schedules: BTreeMap<u64, BackupScheduleRecord>,
     pub remotes: BTreeMap<u64, RemoteRecord>,
     pub mirrors: BTreeMap<MirrorId, MirrorRecord>,
+    pub moves: BTreeMap<MoveId, MoveRecord>,
 }
 
 /// The mark of a volume that takes no client but a mover, and no snapshot, rollback or growth but the leader's own.
@@ -43,11 +45,29 @@ pub enum Contents {
     AsClosed,
 }
 
+impl VolumeRecord {
+    /// Movers use the others.
+    pub fn is_for_guests(&self) -> bool {
+        !self.info.is_snapshot && self.closed.get().is_none()
+    }
+
+    pub fn check_is_open(&self) -> Result<(), AdminError> {
+        self.closed.get().map_or(Ok(()), |it| Err(it.refusal(&self.info.name)))
+    }
+
+    pub fn is_closed_for(&self, purpose: ClosedFor) -> bool {
+        self.closed.get().is_some_and(|it| it.purpose == purpose)
+    }
+}
+
 impl Closed {
     pub fn refusal(self, name: &str) -> AdminError {
         let why = match self.purpose {
             ClosedFor::Restore => "is not wholly restored: see `weir backup shipments`",
             ClosedFor::Mirror => "is not the primary of its mirror: see `weir mirror list`",
+            ClosedFor::Leaving => "is moving to another cell: see `weir volume move --help`",
+            ClosedFor::Arriving => "is the unfinished copy of one that is moving here",
+            ClosedFor::Template => "only keeps the template of volumes that have moved here",
         };
         refusal!(VolumeClosed, "volume '{name}' {why}").volume(name)
     }

@@ -10,6 +10,7 @@ use weir_commands::names::{DeletedVolume, UndeleteVolume};
 use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport, volume_name_of};
 use weir_commands::tenants::SetQuota;
 use weir_commands::volumes::AttachmentChange;
+use weir_commands::volumes::ClosedFor;
 use weir_commands::volumes::{CapVolume, ChangeAttachments, GrowVolume};
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, SessionId, VolumeId};
@@ -334,6 +335,10 @@ impl ControllerState {
             &mut self.volumes,
             (call, revisions, wanted_at),
             |volumes, heads| {
+                // It is not written any more, and must be able to leave a cell that is full.
+                if heads.iter().all(|&it| volumes[it].record.is_closed_for(ClosedFor::Leaving)) {
+                    return Ok(());
+                }
                 self.tenants.check_quota_for_snapshots(volumes, &call.names)?;
                 can_record.clone()?;
                 heads.iter().try_for_each(|&head| self.space.check_has_room_to_share(volumes, head))?;

@@ -39,6 +39,7 @@ impl ControllerState {
 
     pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, AdminError> {
         self.check_answers_as(cell)?;
+        self.check_takes_volumes()?;
         self.space.check_has_domains_for(
             Policy::new(copies, None).map_err(|why| refusal!(InvalidRequest, "{why}"))?,
         )?;
@@ -120,6 +121,9 @@ impl ControllerState {
             }),
             mark: Added::always(mark),
             held: Added::if_switched_on(self.cell.cluster_version(), self.volumes.held_names().clone()),
+            moves: self
+                .moves_for_directory()
+                .map_or_else(Added::default, |it| Added::if_switched_on(cluster_version, it)),
             gone: if is_partial { call.since.map(|_| gone) } else { Added::default() },
         })
     }
@@ -175,6 +179,7 @@ impl ControllerState {
             created = created.and(self.create_volumes(call));
         }
         for call in rename {
+            self.make_way_for_rename(&call.from);
             // Otherwise the directory will find the old name gone, or ask again.
             if !self.must_wait_to_rename(&call) {
                 self.rename_volume(&call)?;
@@ -204,7 +209,7 @@ impl ControllerState {
 
     /// A rename would call off a forced deletion that has disconnected the volume's clients.
     pub fn must_wait_to_rename(&self, call: &RenameVolume) -> bool {
-        self.volumes.find(&call.from).is_ok_and(|id| self.volumes.check_is_not_vacated(id).is_err())
+        self.volumes.find(&call.from).is_ok_and(|id| self.volumes.check_takes_changes(id).is_err())
     }
 
     /// Purges those of the named volumes that the call deletes.

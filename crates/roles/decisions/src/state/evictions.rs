@@ -20,7 +20,7 @@ impl ControllerState {
             return Ok(());
         }
         self.volumes.check_keeps_tenant(&call.name)?;
-        self.volumes.check_is_not_vacated(id)?;
+        self.volumes.check_takes_changes(id)?;
         let record = &self.volumes[id].record;
         let info = &record.info;
         if info.tenant == call.tenant {

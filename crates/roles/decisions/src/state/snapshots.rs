@@ -4,6 +4,7 @@ use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner};
 use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget};
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::ChangePolicy;
+use weir_commands::volumes::ClosedFor;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_core::{ExtentNumber, VolumeId};
@@ -22,6 +23,7 @@ impl ControllerState {
     pub fn check_clones(&self, name: &str, count: usize) -> Result<VolumeInfo, AdminError> {
         self.cell.check_store(self.cx.now)?;
         let snapshot = self.volumes.find_snapshot(name)?;
+        self.check_takes_volumes()?;
         self.space.check_has_room_to_share(&self.volumes, snapshot)?;
         self.space.check_has_room_for_clones(&self.volumes, snapshot, count)?;
         self.check_can_record(count)?;
@@ -87,7 +89,9 @@ impl ControllerState {
                 .check_can_record(1)
                 .and_then(|()| self.space.check_can_spare_garbage_at_cut(&self.volumes, garbage))
                 .and_then(|()| self.space.keep_room_for_trims_after_cut(&self.volumes, &self.extents, head));
-            if let Err(reason) = has_room {
+            if let Some(reason) =
+                has_room.err().filter(|_| !self.volumes[head].record.is_closed_for(ClosedFor::Leaving))
+            {
                 self.versions.refuse_cut(&mut self.cx, cut, reason);
             }
 
@@ -290,7 +294,7 @@ impl ControllerState {
         let Some(change) = self.versions.plan_policy_change(&self.volumes, &name, policy)? else {
             return self.reaffirm_settings(&name);
         };
-        self.volumes.check_is_not_vacated(self.volumes.find(&name)?)?;
+        self.volumes.check_takes_changes(self.volumes.find(&name)?)?;
         self.space.check_has_domains_for(policy)?;
         self.space
             .check_can_change_stripe(self.volumes[self.volumes.find(&name)?].record.info.policy, policy)?;

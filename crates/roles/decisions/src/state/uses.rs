@@ -68,6 +68,7 @@ impl ControllerState {
     }
 
     pub fn check_name_unused(&self, id: VolumeId) -> Result<(), AdminError> {
+        self.volumes.check_is_not_moving(id)?;
         self.volumes.check_names_unused(self.cx.now, &self.sessions, &self.renamed_with(id))
     }
 

@@ -1,6 +1,7 @@
 //! The directory's leader, for one term. No reply leaves before the metadata store has confirmed that the term goes on.
 
 mod cosigners;
+mod moves;
 mod names;
 mod reconciler;
 mod scope;
@@ -12,7 +13,7 @@ use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
 
-use futures::future::{join_all, join3, select};
+use futures::future::{join, join_all, join3, select};
 use futures::lock::Mutex;
 use weir_commands::directory::{CheckClone, Room};
 use weir_commands::seen::{Bearer, Seen, check_seen};
@@ -81,7 +82,7 @@ impl Leader {
                 .iter()
                 .map(|it| join3(it.serve(self), it.watch(self), it.look_for_successor(self))),
         );
-        select(pin!(self.leadership.deposed()), reconcilers).await;
+        select(pin!(self.leadership.deposed()), pin!(join(reconcilers, self.follow_moves()))).await;
     }
 
     pub async fn read<T>(&self, query: impl FnOnce(&VolumeIndex) -> T) -> Answer<T> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_commands::directory::{ListMark, VolumeList};
+use weir_commands::moves::Arrival;
 use weir_core::CellId;
 
 use super::{Stage, VolumeIndex};
@@ -14,6 +15,7 @@ pub struct Listing {
     pub names: BTreeMap<String, Listed>,
     /// Each name with a tenant that it may have been given to since then.
     pub given: BTreeSet<(String, String)>,
+    moves: Option<Vec<Arrival>>,
 }
 
 pub struct Listed {
@@ -27,10 +29,20 @@ impl VolumeIndex {
         self.listings.get(&cell)?.mark
     }
 
+    pub fn cells_with_moves(&self) -> impl Iterator<Item = CellId> {
+        self.listings.iter().filter(|(_, it)| it.moves.is_some()).map(|(&cell, _)| cell)
+    }
+
+    /// Returns each with the cell that it leads to.
+    pub(super) fn arrivals(&self) -> impl Iterator<Item = (CellId, &Arrival)> {
+        self.listings.iter().flat_map(|(&cell, it)| it.moves.iter().flatten().map(move |it| (cell, it)))
+    }
+
     /// Returns the names for which the records and the cell may differ.
     pub(super) fn take_in(&mut self, cell: CellId, list: &VolumeList) -> BTreeSet<String> {
         let listing = self.listings.entry(cell).or_default();
         (listing.mark, listing.given) = (list.mark.get().copied(), BTreeSet::new());
+        listing.moves = list.moves.get().cloned();
         match list.gone.get() {
             Some(gone) => gone.iter().for_each(|name| _ = listing.names.remove(name)),
             None => listing.names.clear(),

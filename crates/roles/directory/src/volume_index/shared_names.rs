@@ -49,8 +49,10 @@ impl VolumeIndex {
     /// Returns what the cell should have on record, if it has something else.
     pub fn unsettled_due(&self, cell: CellId, cells: usize) -> Option<Unsettled> {
         let recorded = self.unsettled.get(&cell).filter(|_| self.heard.contains(&cell))?;
+        // A move may yet give a name to one of its cells, and take it from the other.
+        let is_in_move = || self.arrivals().any(|(to, it)| to == cell || it.from == cell);
         let mut due = Unsettled {
-            is_restored: false,
+            is_restored: recorded.is_restored && is_in_move(),
             shared: self.names_shared_by(cell),
             cells_compared: cells as u16,
         };
@@ -103,13 +105,15 @@ impl VolumeIndex {
         holders.into_keys().cloned().collect()
     }
 
-    /// Returns the old names of the volumes that are being renamed.
+    /// Returns the old names of the volumes that are being renamed, or have arrived in another cell.
     fn leaving_names(&self) -> BTreeSet<(CellId, String)> {
         let old_name = |entry: &Entry| match &entry.stage {
             Stage::Renaming { from } => Some((entry.cell, from.clone())),
             _ => None,
         };
-        self.entries.values().filter_map(old_name).collect()
+        let arrived = self.arrivals().filter(|(to, _)| !self.is_restored(*to));
+        let moved = arrived.filter_map(|(_, it)| Some((it.from, it.name.clone()?)));
+        self.entries.values().filter_map(old_name).chain(moved).collect()
     }
 
     fn rename_restored(&mut self, cell: CellId, from: &str, request: u64) -> RenameVolume {

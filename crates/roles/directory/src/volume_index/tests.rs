@@ -23,6 +23,7 @@ fn call(request: u64) -> CreateVolumes {
 fn volume_list(names: &[&str]) -> VolumeList {
     VolumeList {
         held: Default::default(),
+        moves: Default::default(),
         cluster_version: ClusterVersion::default(),
         permit: Permit(7),
         names: names.iter().map(|&name| name.into()).collect(),

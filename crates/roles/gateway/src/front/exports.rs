@@ -150,7 +150,9 @@ pub enum OpenError {
     OtherStore,
     #[error("{0} may not use volumes")]
     WrongRole(Identity),
-    #[error("the volume takes no clients, since it is being restored or is not the primary of its mirror")]
+    #[error(
+        "the volume takes no clients, since it is being restored or moved, or is not the primary of its mirror"
+    )]
     Closed,
     #[error(transparent)]
     TooManyConnections(#[from] QuotaExceeded),

@@ -120,6 +120,10 @@ fn summary(status: &Status, cells: usize, details: bool) -> String {
             crate::terminal::phrase::age(it.longest_lag_seconds),
         );
     }
+    if let Some(it) = status.moves.get().filter(|it| it.leaving + it.draining_cells > 0) {
+        let (volumes, cells) = (count(it.leaving, "volume"), count(it.draining_cells, "cell"));
+        text += &format!("\n{}  {volumes} under way, {cells} being drained.\n", paint(BOLD, "Moves"));
+    }
     if status.deleted.volumes > 0 {
         text += &format!(
             "\n{}  {} can still be brought back, and {} of raw space counts as used until `weir volume purge`.\n",

@@ -8,6 +8,7 @@ mod delete;
 mod deleted;
 mod held_names;
 mod loss;
+mod moving;
 mod policy;
 mod report;
 mod size;
@@ -38,6 +39,8 @@ pub enum Command {
     Clone(MakeClones),
     /// Give a clone its own copy of all that it shares with snapshots, in the background and while it is in use
     Flatten(Flatten),
+    /// Move a volume that has no client to another cell, with its snapshots and settings
+    Move(moving::Move),
     /// List the volumes
     List {
         /// List the deleted volumes that can still be brought back instead
@@ -153,6 +156,7 @@ impl Command {
             Self::Create(create) => create.run(client, output).await,
             Self::Clone(clones) => clones.run(client, output).await,
             Self::Flatten(flatten) => flatten.run(client, output).await,
+            Self::Move(it) => it.run(client, output).await,
             Self::Policy(change) => change.run(client, output).await,
             Self::List { held_names: true, .. } => held_names::list(client, output).await,
             Self::ReleaseName { name } => held_names::release(client, &name, output).await,

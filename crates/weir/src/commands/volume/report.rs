@@ -172,6 +172,9 @@ fn protection(volume: &Volume) -> String {
         None => "",
         Some(ClosedFor::Restore) => ", NOT RESTORED YET",
         Some(ClosedFor::Mirror) => ", STANDBY",
+        Some(ClosedFor::Leaving) => ", MOVING",
+        Some(ClosedFor::Arriving) => ", ARRIVING",
+        Some(ClosedFor::Template) => ", TEMPLATE OF MOVED CLONES",
     };
     let degraded = if volume.degraded == Some(true) { ", DEGRADED" } else { "" };
     format!("{}{converting}{}{closed}{degraded}", volume.policy, if volume.shared { ", shared" } else { "" })

@@ -6,6 +6,7 @@ mod faults;
 mod kept_snapshots;
 mod late_requests;
 mod mirrors;
+mod moves;
 mod one_step;
 mod preconditions;
 mod roles;

@@ -24,6 +24,7 @@ fn all_changes(user: &User, volume: &Value) -> Vec<String> {
         "{request}" if path.contains("/restores/") => r#"{"target": "disk", "backup": "disk@disk"}"#.into(),
         "{request}" if path.ends_with("/backups/{request}") => r#"{"target": "disk"}"#.into(),
         "{request}" if path.contains("/mirrors/") => r#"{"remote": "disk", "rpo_seconds": 60}"#.into(),
+        "cell" => r#"{"cell": 0}"#.into(),
         "role" => r#"{"role": "demoted"}"#.into(),
         "{schedule}" | "{target}" => r#"{"every_seconds": 60, "keep": 1}"#.into(),
         _ => "{}".to_owned(),

@@ -148,10 +148,12 @@ codes! {
         VolumeHasSnapshots = "volume_has_snapshots",
         /// The snapshot has a hold, which must be released first.
         SnapshotHeld = "snapshot_held",
-        /// The volume takes no clients, since it is being restored, or is not its mirror's primary.
+        /// The volume takes no clients, since it is being restored or moved, or is not its mirror's primary.
         VolumeClosed = "volume_closed",
         /// The state of the mirror, at this site or at the other, does not allow that.
         MirrorConflict = "mirror_conflict",
+        /// The cell is being drained, and takes no volume.
+        CellDraining = "cell_draining",
         /// A mirror needs the remote.
         RemoteInUse = "remote_in_use",
         /// A schedule or a shipment needs the backup target.

@@ -154,6 +154,10 @@ codes! {
         MirrorOverdue = "mirror_overdue",
         /// Both sites of a mirror take writes, or neither does.
         MirrorNeedsOperator = "mirror_needs_operator",
+        /// A volume takes no clients, and its move cannot go on.
+        MoveHeldUp = "move_held_up",
+        /// A cell is filling up, and another has room for one of its volumes.
+        MoveProposed = "move_proposed",
         /// A backup, a restore, a verification or a deletion has been getting nowhere for five minutes.
         ShipmentStalled = "shipment_stalled",
         /// A volume's restore or first copy has not been finished, so the volume cannot be used.

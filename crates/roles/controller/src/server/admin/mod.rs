@@ -232,6 +232,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::CreateMirror(call, to) => answer(dispatcher, to, |state| state.create_mirror(call)),
         AdminCall::ChangeMirror(call, to) => dispatcher.answer(to, |leader| change_mirror(leader, call)),
         AdminCall::ListMirrors(call, to) => look_up(dispatcher, to, |state| state.list_mirrors(call.from)),
+        AdminCall::StartMove(call, to) => answer(dispatcher, to, |state| state.start_move(call)),
+        AdminCall::CancelMove(call, to) => answer(dispatcher, to, |state| state.cancel_move(call)),
+        AdminCall::DrainCell(call, to) => answer(dispatcher, to, |state| state.drain_cell(call)),
+        AdminCall::ListMoves(_, to) => list(dispatcher, to, |state| state.list_moves()),
         AdminCall::AskToRead(call, to) => {
             query_as(Output::Route, dispatcher, to, |state| state.ask_to_read(call))
         }
@@ -354,6 +358,10 @@ pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
             state.check_guards_of_growth(&it.growth.call, it.revisions)?;
             state.grow_admitted(it.growth)
         }),
+        CellCall::GetManifest(call, to) => {
+            query(dispatcher, to, |state| state.manifest_for_directory(call.id))
+        }
+        CellCall::TakeStep(call, to) => answer(dispatcher, to, |state| state.take_step(call)),
         CellCall::MarkForDeletion(call, to) => {
             dispatcher.answer(to, |leader| mark_for_deletion(leader, call))
         }

@@ -1,4 +1,4 @@
-//! The leader's part in backups, copies and mirrors. `journal/backups.md` and `journal/mirrors.md` have the design.
+//! The leader's part in backups, copies, mirrors and moves. The journal has an entry on the design of each.
 //!
 //! The records say what is to be done, and how far it is. Who does it is not stored, since a bucket is safe from two movers that
 //! do the same shipment, and a volume from one whose attachment has ended. So a new leader just gives everything out again.
@@ -10,6 +10,7 @@ mod inquiries;
 mod leases;
 mod locks;
 mod mirrors;
+mod moves;
 mod pace;
 mod remotes;
 mod reports;
@@ -60,6 +61,7 @@ pub struct Shipping {
     movers: BTreeMap<String, Instant>,
     inquiries: BTreeMap<u64, inquiries::Inquiry>,
     mirrors: mirrors::Mirrors,
+    moves: moves::Moving,
     /// When each mover that reads here for another cell last said so.
     readers: BTreeMap<u64, Instant>,
     pace: pace::Pace,
@@ -86,7 +88,7 @@ fn time_in_name(unix_seconds: u64) -> String {
 
 impl Shipping {
     pub fn new(
-        ShippingRecords { targets, shipments, schedules, remotes, mirrors }: ShippingRecords,
+        ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves }: ShippingRecords,
         keys: &Keys,
     ) -> Self {
         let remotes = remotes.iter().map(|(&number, it)| unlock(keys, number, &it.remote));
@@ -95,6 +97,7 @@ impl Shipping {
             remotes: remotes.map(|it| (it.1.name.clone(), it)).collect(),
             targets: targets.map(|it| (it.1.name.clone(), it)).collect(),
             mirrors: mirrors::Mirrors::new(mirrors),
+            moves: moves::Moving::new(moves),
             schedules: schedules
                 .into_iter()
                 .map(|(key, it)| ((it.volume, it.target.clone()), (key, it)))
@@ -275,6 +278,7 @@ impl ControllerState {
         }
         self.cut_for_backups(gate);
         self.follow_mirrors();
+        self.follow_moves();
         let next = self.shipping.records.range(self.shipping.next_shipment..).map(|(&id, _)| id);
         let next = Vec::from_iter(next.take(VISITS_PER_TICK + 1));
         self.shipping.next_shipment = next.get(VISITS_PER_TICK).copied().unwrap_or_default();

@@ -158,7 +158,8 @@ impl ControllerState {
                 !matches!(contents, Contents::PartOf(id) if self.shipping.under_way.contains_key(id))
             }
             Some(Closed { purpose: ClosedFor::Mirror, .. }) => self.mirror_of(it.lasting_id()).is_none(),
-            None => false,
+            Some(Closed { purpose: ClosedFor::Arriving, .. }) => !self.is_arriving(it.lasting_id()),
+            Some(Closed { purpose: ClosedFor::Leaving | ClosedFor::Template, .. }) | None => false,
         };
         let abandoned = self.volumes.listed_heads().map(|it| &it.record).find(is_abandoned);
         if let Some(name) = abandoned.map(|it| &it.info.name) {

@@ -23,6 +23,7 @@ impl ControllerState {
     pub fn set_backup_schedule(&mut self, call: SetBackupSchedule) -> Result<(), AdminError> {
         let (gate, SetBackupSchedule { volume, target, plan, .. }) = (self.gate_of_shipping()?, call);
         self.shipping.target(&target)?;
+        self.present_head(volume).map_or(Ok(()), |head| self.volumes.check_is_not_moving(head))?;
         let (now, which) = (self.clock.read(self.cx.now), (volume, target.clone()));
         let Some(plan) = plan else {
             self.remove_backup_schedule(&which);
@@ -48,7 +49,7 @@ impl ControllerState {
                 kept,
                 failure,
             };
-            self.shipping.schedules.insert(which.clone(), (self.cx.rng.random(), new));
+            self.add_backup_schedule(new);
         }
         self.clock.save(&mut self.cx, Duration::ZERO);
         self.change_backup_schedule(&which, |it| {
@@ -69,7 +70,13 @@ impl ControllerState {
         Some(outcome)
     }
 
-    fn remove_backup_schedule(&mut self, which: &Which) {
+    pub(super) fn add_backup_schedule(&mut self, record: BackupScheduleRecord) {
+        let which = (record.volume, record.target.clone());
+        self.shipping.schedules.insert(which.clone(), (self.cx.rng.random(), record));
+        self.change_backup_schedule(&which, |_| ());
+    }
+
+    pub(super) fn remove_backup_schedule(&mut self, which: &Which) {
         if let Some((key, _)) = self.shipping.schedules.remove(which) {
             self.cx.delete(Key::BackupSchedule(key));
         }

@@ -102,6 +102,12 @@ impl ControllerState {
                 self.cell.cluster_version(),
                 self.mirrors_report(),
             ),
+            moves: weir_core::compat::Added::if_switched_on(
+                self.cell.cluster_version(),
+                self.moves_report(
+                    self.space.is_about_to_refuse(&self.volumes) || self.filling_warning().is_some(),
+                ),
+            ),
             extents: self.extents.len() as u64,
             gateways: self.sessions.renewing_gateways(self.cx.now),
             nodes: listed.map(|(id, node)| self.node_report(id, node, space_of(id))).collect(),

@@ -70,6 +70,7 @@ impl ControllerState {
         warnings.extend(self.overdue_schedules_warning());
         warnings.extend(self.backup_warnings());
         warnings.extend(self.mirror_warnings());
+        warnings.extend(self.move_warnings());
         warnings.extend(self.metadata_room_warning());
         warnings.extend(self.rewrites.conversion_warning(self.cx.now));
         warnings.extend(self.doubted_volumes_warning());

@@ -464,6 +464,12 @@ impl Reconciler {
                 Some(_) => self.recorded.set(Some(version.now)),
                 None => {}
             }
+            if volume_list.moves.get().is_some()
+                && !leader.look(|index| index.cells_with_moves().any(|it| it == self.cell))
+            {
+                // The cell will not ask again, and this caller may not take the list in.
+                self.wake();
+            }
             if leader.look(|volume_index| volume_index.doubts) == doubts {
                 return Ok(volume_list);
             }
@@ -492,6 +498,14 @@ impl Reconciler {
         }
         self.wake();
         Err(refusal!(CellUnavailable, "cell {}, which must be listed first", self.cell).cell(self.cell))
+    }
+
+    /// Returns once the records know all that the cell has. What the cell should change is left to [`Self::serve`].
+    pub async fn take_in_list(&self, leader: &Leader) -> Result<(), AdminError> {
+        let _permit_in_use = self.permit_in_use.lock().await;
+        let list = self.list(leader).await?;
+        self.wake();
+        Ok(leader.change(|index| drop(index.reconcile(self.cell, &list))).await?)
     }
 
     async fn reconcile(&self, leader: &Leader, refuses_creation: &mut bool) -> Result<(), AdminError> {

@@ -1,0 +1,54 @@
+//! The record that each of two cells has of a volume that moves between them.
+
+use serde::{Deserialize, Serialize};
+use weir_commands::copies::Original;
+use weir_commands::holds::{Holds, SnapshotIdentity};
+use weir_commands::moves::Stage;
+use weir_commands::shipments::ShipmentId;
+use weir_core::compat::Gate;
+use weir_core::{CellId, VolumeId};
+use weir_wire::AdminError;
+use weir_wire::types::VolumeInfo;
+
+use super::{BackupScheduleRecord, ScheduleId, Schedules};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveRecord {
+    pub gate: Gate<11>,
+    pub stage: Stage,
+    pub other_cell: CellId,
+    /// The lasting identifier of the volume in this cell.
+    pub volume: VolumeId,
+    /// The cell that it leaves has this once it has taken the last snapshot.
+    pub manifest: Option<Manifest>,
+    /// The receiving cell's copies of the first snapshots, and the shipment that makes the next or the template.
+    pub made: Vec<VolumeId>,
+    pub shipment: Option<ShipmentId>,
+    pub failure: Option<AdminError>,
+}
+
+/// All that the receiving cell needs to know. None of it changes while the volume is leaving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub info: VolumeInfo,
+    /// The number of the call that gave the volume its name.
+    pub named_by: u64,
+    pub origin: Option<String>,
+    pub schedules: Schedules,
+    pub backup_schedules: Vec<BackupScheduleRecord>,
+    /// Other volumes' snapshots that it comes from, nearest first. Those that have been deleted have only their identities.
+    pub ancestors: Vec<(SnapshotIdentity, Option<Original>)>,
+    /// They are in the order of their age. The last is the volume itself.
+    pub snapshots: Vec<Carried>,
+    /// About what they hold without the ancestors, and what those hold.
+    pub own_bytes: u64,
+    pub inherited_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    pub original: Original,
+    pub own_name: String,
+    pub holds: Holds,
+    pub scheduled_by: Option<ScheduleId>,
+}

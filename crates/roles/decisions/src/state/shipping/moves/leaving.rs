@@ -1,0 +1,272 @@
+//! The cell that a volume leaves. The volume is closed from the first step on, so nothing of it changes any more.
+
+use weir_commands::holds::HoldOwner;
+use weir_commands::moves::{Attempt, CancelMove, MoveId, Stage, StartMove};
+use weir_commands::snapshots::is_passing;
+use weir_commands::volumes::ClosedFor;
+use weir_core::{VolumeId, compat};
+use weir_wire::{AdminError, refusal};
+
+use super::{ControllerState, ENDS_REMEMBERED, MAX_MOVES};
+use crate::records::{Carried, Cut, Manifest, MoveRecord, VolumeRecord};
+
+/// They are all in one record.
+const MAX_SNAPSHOTS: usize = 1000;
+const MAX_ANCESTORS: usize = 16;
+
+/// Several moves may hold one template. No command takes this as a hold's name.
+fn hold_of(id: MoveId) -> String {
+    format!("(move {:016x})", id.0)
+}
+
+fn last_name_of(id: MoveId) -> String {
+    format!("moving-{:016x}", id.0)
+}
+
+impl ControllerState {
+    fn move_of(&self, volume: VolumeId) -> Option<(MoveId, &MoveRecord)> {
+        let mut all = self.shipping.moves.records.iter().filter(|(_, it)| it.stage.is_leaving());
+        all.find(|(_, it)| it.volume == volume).map(|(&id, it)| (id, it))
+    }
+
+    pub fn start_move(
+        &mut self,
+        StartMove { id, volume, to, is_for_drain, .. }: StartMove,
+    ) -> Result<MoveId, AdminError> {
+        let gate = self.gate_of_moves()?;
+        if let Some((begun, _)) = self.move_of(volume).filter(|(_, it)| it.other_cell == to) {
+            return Ok(begun);
+        }
+        if self.shipping.moves.ended.iter().any(|it| it.0 == id) {
+            return Ok(id);
+        }
+        if to == self.cell.id()
+            || self.shipping.moves.records.contains_key(&id)
+            || is_for_drain && !self.cell.is_draining()
+        {
+            return Err(refusal!(InvalidRequest, "that move is not wanted here"));
+        }
+        let head = self.present_head(volume)?;
+        self.check_can_leave(head)?;
+        self.check_has_mover()?;
+        self.check_is_settled()?;
+        if self.shipping.moves.count(true) >= MAX_MOVES {
+            return Err(refusal!(Busy, "{MAX_MOVES} volumes are leaving the cell already"));
+        }
+        self.cell.outdate_volume_list(&mut self.cx)?;
+        tracing::info!(volume = self.volumes[head].record.info.name, %to, "a volume begins to move");
+        self.close_volume(gate, head, ClosedFor::Leaving);
+        let (manifest, made, shipment, failure) = Default::default();
+        let volume = self.volumes[head].record.lasting_id();
+        self.put_move(
+            id,
+            MoveRecord {
+                gate,
+                stage: Stage::Closing,
+                other_cell: to,
+                volume,
+                manifest,
+                made,
+                shipment,
+                failure,
+            },
+        );
+        Ok(id)
+    }
+
+    pub(super) fn check_can_leave(&self, head: VolumeId) -> Result<(), AdminError> {
+        let record @ VolumeRecord { info, .. } = &self.volumes[head].record;
+        let (name, all) = (&info.name, self.renamed_with(head));
+        record.check_is_open()?;
+        self.volumes.check_keeps_tenant(name)?;
+        all.iter().try_for_each(|&it| self.volumes.check_is_staying(it))?;
+        self.check_unused(&all, ", since only a volume without clients is moved")?;
+        let mut holds =
+            all.iter().filter_map(|&it| self.volumes[it].record.holds.get()).flat_map(|it| it.0.values());
+        let why = if self.mirror_of(record.lasting_id()).is_some() {
+            refusal!(MirrorConflict, "volume '{name}' has a mirror, which cannot move: end that first")
+        } else if record.is_in_doubt() {
+            refusal!(VolumeChanged, "volume '{name}' may have lost writes: see `weir volume accept-loss`")
+        } else if holds.any(|it| matches!(it, HoldOwner::Shipment(_))) {
+            refusal!(Busy, "a backup or a clone's move needs a snapshot of volume '{name}' just now")
+        } else if all.len() > MAX_SNAPSHOTS {
+            refusal!(
+                LimitReached,
+                "a volume that moves has fewer than {MAX_SNAPSHOTS} snapshots, and '{name}' has more"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(why.volume(name))
+    }
+
+    pub fn cancel_move(&mut self, CancelMove { volume, .. }: CancelMove) -> Result<(), AdminError> {
+        self.gate_of_moves()?;
+        match self.move_of(volume).map(|(id, it)| (id, it.stage, it.other_cell)) {
+            None => Ok(()),
+            Some((id, Stage::Closing | Stage::Offered, _)) => {
+                self.reopen(id, refusal!(Failed, "it has been called off"));
+                Ok(())
+            }
+            Some((.., to)) => {
+                Err(refusal!(VolumeClosed, "it is too late, since cell {to} may have the volume already"))
+            }
+        }
+    }
+
+    /// The directory has recorded the rename, and nothing could refuse it any more.
+    pub(in crate::state) fn make_way_for_rename(&mut self, name: &str) {
+        let found = self.volumes.named(name).and_then(|it| self.move_of(it.record.lasting_id()));
+        if let Some((id, _)) = found.filter(|(_, it)| matches!(it.stage, Stage::Closing | Stage::Offered)) {
+            self.reopen(id, refusal!(VolumeChanged, "the volume has been renamed"));
+        }
+    }
+
+    pub(super) fn follow_closing(&mut self, id: MoveId) {
+        if let Err(why) = self.try_to_offer(id) {
+            self.shipping.moves.cuts.remove(&id);
+            self.reopen(id, why);
+        }
+    }
+
+    fn try_to_offer(&mut self, id: MoveId) -> Result<(), AdminError> {
+        let MoveRecord { gate, volume, .. } = self.shipping.moves.records[&id];
+        let head = self.present_head(volume)?;
+        if !self.is_fenced(head) {
+            return Ok(());
+        }
+        let call = self.shipping.moves.cuts.remove(&id);
+        let call =
+            call.unwrap_or_else(|| self.call_to_cut(&[head], &last_name_of(id), self.shipping.unix_seconds));
+        let Some(last) = self.go_on_cutting(&call)? else {
+            self.shipping.moves.cuts.insert(id, call);
+            return Ok(());
+        };
+        let manifest = self.manifest_of(head, last[0])?;
+        for snapshot in held_for(&manifest) {
+            self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, &hold_of(id), true);
+        }
+        self.change_move(id, |it| (it.stage, it.manifest) = (Stage::Offered, Some(manifest)));
+        Ok(())
+    }
+
+    fn manifest_of(&self, head: VolumeId, last: VolumeId) -> Result<Manifest, AdminError> {
+        let record = &self.volumes[head].record;
+        // The base of a backup would never be deleted over there, where no record of that backup is.
+        let bases = self.shipping.records.values().filter_map(|it| it.backup_job()?.cut.as_ref());
+        let bases = Vec::from_iter(bases.map(|&Cut { snapshot, .. }| snapshot));
+        let holds_of = |id: VolumeId| self.volumes[id].record.holds.get().cloned().unwrap_or_default();
+        let all = self.volumes.snapshots_by_age(&record.info.name);
+        let is_carried = |&&id: &&VolumeId| {
+            id != last
+                && !is_passing(&self.volumes[id].record.info.name)
+                && !(bases.contains(&id) && holds_of(id).0.is_empty())
+        };
+        let carried = Vec::from_iter(all.iter().filter(is_carried).copied().chain([last]));
+        let carry = |&id: &VolumeId| {
+            let (record, mut holds) = (&self.volumes[id].record, holds_of(id));
+            holds.0.retain(|_, owner| !matches!(owner, HoldOwner::Shipment(_)));
+            let own_name = record.info.name.split_once('@')?.1.into();
+            Some(Carried {
+                original: self.original(id)?,
+                own_name,
+                holds,
+                scheduled_by: record.scheduled_by.get().copied(),
+            })
+        };
+        let unready = || refusal!(Busy, "the volume's older snapshots have yet to get their identities");
+        let ancestors = std::iter::successors(Some(carried[0]), |&it| self.versions.tree()[it].parent());
+        let ancestors = ancestors.filter(|it| !all.contains(it)).filter_map(|it| {
+            let original = self.original(it).filter(|_| self.volumes.check_is_staying(it).is_ok());
+            Some((*self.volumes[it].record.identity.get()?, original))
+        });
+        let backup_schedules =
+            self.shipping.schedules.values().map(|(_, it)| it).filter(|it| it.volume == record.lasting_id());
+        Ok(Manifest {
+            info: record.info.clone(),
+            named_by: record.naming_request(),
+            origin: record.origin.clone(),
+            schedules: record.schedules.get().cloned().unwrap_or_default(),
+            backup_schedules: backup_schedules.cloned().collect(),
+            ancestors: ancestors.take(MAX_ANCESTORS).collect(),
+            snapshots: carried.iter().map(carry).collect::<Option<_>>().ok_or_else(unready)?,
+            own_bytes: all.iter().map(|&it| self.volumes[it].record.holding.kept_bytes).sum(),
+            inherited_bytes: self.volumes[all[0]].record.holding.inherited_bytes,
+        })
+    }
+
+    pub fn manifest_for_directory(&self, id: MoveId) -> Result<Vec<u8>, AdminError> {
+        let manifest = self.shipping.moves.records.get(&id).filter(|it| it.stage == Stage::Offered);
+        manifest
+            .and_then(|it| it.manifest.as_ref())
+            .map(compat::encode)
+            .ok_or_else(|| refusal!(Busy, "the move is not on offer"))
+    }
+
+    /// It waits while a snapshot has a reader, or another move needs one. They are all deleted after this.
+    pub(super) fn depart(&mut self, id: MoveId, attempt: Attempt) {
+        let head = match self.present_head(self.shipping.moves.records[&id].volume) {
+            Ok(head) => head,
+            Err(why) => return self.reopen(id, why),
+        };
+        let all = self.renamed_with(head);
+        let mut holds = all.iter().filter_map(|&it| self.volumes[it].record.holds.get()).flat_map(|it| &it.0);
+        let is_needed =
+            holds.any(|(name, owner)| matches!(owner, HoldOwner::Shipment(_)) && *name != hold_of(id));
+        let needed = is_needed.then(|| refusal!(Busy, "a clone's move needs one of its snapshots"));
+        let obstacle = self.check_unused(&all, "").err().or(needed);
+        let stage = if obstacle.is_none() { Stage::Departed(attempt) } else { Stage::Offered };
+        self.change_move(id, |it| (it.stage, it.failure) = (stage, obstacle));
+    }
+
+    pub(super) fn reopen(&mut self, id: MoveId, why: AdminError) {
+        let volume = self.shipping.moves.records[&id].volume;
+        self.end_move(id, Err(why.clone()));
+        let Ok(head) = self.present_head(volume) else { return };
+        let name = self.volumes[head].record.info.name.clone();
+        tracing::info!(volume = name, %why, "a volume stays in its cell");
+        self.shipping.moves.failures.insert(volume, (self.cx.now, why.message));
+        self.versions.cancel_snapshots_of(&mut self.cx, head);
+        self.open_volume(head);
+        // Only a mover can be reading it.
+        if let Ok(last) = self.volumes.find_snapshot(&format!("{name}@{}", last_name_of(id))) {
+            let _unless_it_is_held = self.delete_snapshots(&[last]);
+        }
+    }
+
+    /// The volume itself is kept for as long as any deleted one.
+    pub(super) fn delete_departed(&mut self, id: MoveId) -> Result<(), AdminError> {
+        let volume = self.shipping.moves.records[&id].volume;
+        if let Ok(head) = self.present_head(volume) {
+            tracing::info!(
+                volume = self.volumes[head].record.info.name,
+                "a volume has moved to another cell"
+            );
+            self.delete_with_snapshots(head, true)?;
+            if self.volumes.is_kept_as_deleted(head) {
+                self.volumes.set_closed(&mut self.cx, head, Default::default());
+            }
+        }
+        let schedules = self.shipping.schedules.keys().filter(|it| it.0 == volume).cloned();
+        Vec::from_iter(schedules).iter().for_each(|it| self.remove_backup_schedule(it));
+        self.end_move(id, Ok(()));
+        Ok(())
+    }
+
+    fn end_move(&mut self, id: MoveId, outcome: Result<(), AdminError>) {
+        let MoveRecord { gate, manifest, .. } = self.shipping.moves.records[&id].clone();
+        for snapshot in manifest.iter().flat_map(held_for) {
+            if self.volumes.listed_snapshot(snapshot).is_some() {
+                self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, &hold_of(id), false);
+            }
+        }
+        self.remove_move(id);
+        self.shipping.moves.ended.push_front((id, outcome));
+        self.shipping.moves.ended.truncate(ENDS_REMEMBERED);
+    }
+}
+
+fn held_for(manifest: &Manifest) -> Vec<VolumeId> {
+    let ancestors = manifest.ancestors.iter().filter_map(|(_, it)| it.as_ref());
+    ancestors.chain(manifest.snapshots.iter().map(|it| &it.original)).map(|it| it.id).collect()
+}
