@@ -4,14 +4,14 @@
 //! keeps its free memory for some minutes while it is working, and returns it all as soon as it falls idle.
 //! That can take tens of milliseconds, so a thread of its own does it. `journal/neighbours.md` has the figures.
 //!
-//! The same thread maps a busy process's code with huge pages.
+//! The same thread maps a busy process's code and heap with huge pages.
 
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
-use weir_linux::{WithSpareBlocks, code_pages};
+use weir_linux::{HeapPages, WithSpareBlocks, code_pages};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A process is idle if it has used less processor time than this between two checks.
@@ -46,18 +46,22 @@ pub fn allow_huge_pages_on_request() {
 pub fn keep_returning_free_memory() {
     // SAFETY: options may be set while there is only one thread.
     unsafe { mi_option_set(PURGE_DELAY, LEFT_TO_THE_PURGER_FOR.as_millis() as _) };
-    let mut has_huge_pages = false;
+    let (mut has_huge_pages, mut heap) = (false, HeapPages::default());
     let purge = move || loop {
         for _ in 0..KEPT_WHILE_BUSY_FOR_POLLS + std::process::id() % KEPT_WHILE_BUSY_FOR_POLLS {
             let before = processor_time();
             std::thread::sleep(POLL_INTERVAL);
             let used = processor_time() - before;
-            if used > BUSY_ABOVE && !std::mem::replace(&mut has_huge_pages, true) {
-                code_pages::use_huge_pages();
+            if used > BUSY_ABOVE {
+                if !std::mem::replace(&mut has_huge_pages, true) {
+                    code_pages::use_huge_pages();
+                }
+                heap.use_huge_pages();
             }
             if used < IDLE_BELOW {
                 if std::mem::take(&mut has_huge_pages) {
                     code_pages::give_up_huge_pages();
+                    heap.give_up_huge_pages();
                 }
                 break;
             }

@@ -8,9 +8,9 @@
 
 use std::ops::Range;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// `libc` lacks this for some targets.
-const MADV_COLLAPSE: libc::c_int = 25;
+pub(crate) const MADV_COLLAPSE: libc::c_int = 25;
 
 /// The first process to ask may take some milliseconds.
 pub fn use_huge_pages() {
