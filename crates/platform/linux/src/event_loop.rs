@@ -127,6 +127,7 @@ impl EventLoop {
             if task == main_id {
                 return main.as_mut().poll(cx);
             }
+            self.tasks.prefetch(wake::upcoming());
             self.tasks.poll(task, cx);
             Poll::Pending
         };

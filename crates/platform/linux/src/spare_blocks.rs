@@ -13,7 +13,7 @@ const ALIGNMENT: usize = 16;
 /// This holds a request of 128 KiB as slots.
 const LARGEST_BYTES: usize = 160 << 10;
 /// These bound each stack. All of a thread's stacks together hold less than 8 MiB.
-const MAX_SPARE_BLOCKS: usize = 64;
+const MAX_SPARE_BLOCKS: usize = 126;
 const MAX_SPARE_BYTES: usize = 192 << 10;
 const LEAST_SPARE_BLOCKS: usize = 4;
 const CLASSES: usize = Class::for_bytes(LARGEST_BYTES).index + 1;
@@ -38,7 +38,7 @@ impl<A> WithSpareBlocks<A> {
 pub fn renew() {
     release();
     for class in Class::all() {
-        STACKS.with(|stacks| stacks[class.index].room.set(class.most_spares()));
+        STACKS.with(|stacks| stacks[class.index].limit.set(class.most_spares()));
     }
 }
 
@@ -47,12 +47,11 @@ pub fn release() {
     for class in Class::all() {
         STACKS.with(|stacks| {
             let stack = &stacks[class.index];
+            stack.limit.set(0);
             while let Some(block) = stack.pop() {
-                stack.room.set(0);
                 // SAFETY: the global allocator made the block for this class, and nothing else has it.
                 unsafe { std::alloc::dealloc(block, class.layout()) };
             }
-            stack.room.set(0);
         });
     }
 }
@@ -102,24 +101,23 @@ fn rounded(layout: Layout) -> Layout {
     Class::of(layout).map_or(layout, Class::layout)
 }
 
-/// A stack of spare blocks. Each block begins with the address of the one below it.
+/// A stack of spare blocks. It never touches them, since one that has lain for a turn would have to be waited for.
+#[repr(C)]
 struct Stack {
-    top: Cell<*mut u8>,
-    room: Cell<usize>,
+    count: Cell<usize>,
+    limit: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_SPARE_BLOCKS],
 }
 
 impl Stack {
     const fn without_room() -> Self {
-        Self { top: Cell::new(std::ptr::null_mut()), room: Cell::new(0) }
+        Self { count: Cell::new(0), limit: Cell::new(0), blocks: [const { Cell::new(std::ptr::null_mut()) }; _] }
     }
 
     #[inline]
     fn pop(&self) -> Option<*mut u8> {
-        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push` wrote an address there, and the block has been ours since.
-        self.top.set(unsafe { block.cast::<*mut u8>().read() });
-        self.room.update(|room| room + 1);
-        Some(block)
+        self.count.set(self.count.get().checked_sub(1)?);
+        Some(self.blocks[self.count.get()].get())
     }
 
     /// Returns whether there was room.
@@ -129,11 +127,11 @@ impl Stack {
     /// The block must be of this stack's class, and no longer in use.
     #[inline]
     unsafe fn push(&self, block: *mut u8) -> bool {
-        let Some(room) = self.room.get().checked_sub(1) else { return false };
-        // SAFETY: the smallest class is large enough for an address, and aligned for one.
-        unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
-        self.room.set(room);
-        true
+        let has_room = self.count.get() < self.limit.get();
+        if has_room {
+            self.blocks[self.count.replace(self.count.get() + 1)].set(block);
+        }
+        has_room
     }
 }
 
@@ -215,7 +213,7 @@ mod tests {
         drop(next);
         release();
         drop(black_box(vec![4u8; 4300]));
-        assert!(STACKS.with(|stacks| stacks.iter().all(|stack| stack.top.get().is_null())));
+        assert!(STACKS.with(|stacks| stacks.iter().all(|stack| stack.count.get() == 0)));
     }
 
     #[test]

@@ -81,6 +81,13 @@ pub fn next_ready(stage: Stage) -> Option<TaskId> {
     })
 }
 
+/// Returns the tasks that will most likely run next, in their order.
+pub fn upcoming() -> [Option<TaskId>; 2] {
+    READY.with_borrow(|Ready { queues: [work, last, _], .. }| {
+        std::array::from_fn(|nth| work.get(nth).or_else(|| last.get(nth - work.len())).copied())
+    })
+}
+
 pub fn count_ready(stage: Stage) -> usize {
     READY.with_borrow(|ready| ready.queues[stage as usize].len())
 }
