@@ -9,6 +9,8 @@ That adds a new way to lose all data, and most of the design is about that. [The
 *HKDF(secret, salt, info, n)* is RFC 5869 with SHA-256. *S(k, i, m)* is the 16-byte tag of AES-128-GCM-SIV (RFC 8452) under *k*, with the associated data *m*, no plaintext,
 and the nonce *i* in 12 bytes, little-endian. Random bytes come from ChaCha12, seeded by the kernel.
 
+**Before the release, *S* under an extent's keys became an encrypted GMAC,** and *Ks* two keys of 16 bytes. [That entry](wide-ciphers.md#the-signature-of-an-encrypted-slot) has it. The rest stands.
+
 | Value | Definition |
 |---|---|
 | Material *M* | The operator's 32 bytes. By default it is HMAC-SHA256, under the authority's private key in PKCS #8, of `WEIR METADATA SECRET` and the authority's first rank in 8 bytes, big-endian |

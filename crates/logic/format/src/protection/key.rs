@@ -4,7 +4,8 @@
 //! nothing to encrypt. That tag is a pseudorandom function of the nonce and the bytes. So it may be cut short, and it
 //! does no harm if a place is signed again with other bytes. `journal/fast-tls.md` has the argument.
 //!
-//! If the extent is encrypted, its secret is only a salt. Its keys then follow from that and from its volume's key.
+//! If the extent is encrypted, its secret is only a salt. Its keys then follow from that and from its volume's key,
+//! and a signature is an [encrypted GMAC](super::gmac), which is such a function too.
 
 use std::num::NonZeroU64;
 
@@ -13,6 +14,7 @@ use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 
+use super::gmac::EncryptedGmac;
 use super::volume_key::{KeyId, VolumeKey, derive};
 use super::xts::XtsKey;
 
@@ -23,7 +25,7 @@ pub struct ExtentKey(pub [u8; 16], pub Added<10, SigningMethod>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SigningMethod {
     AesGcmSiv,
-    /// The same, over slots that are encrypted. This form is only in memory and in messages to gateways.
+    /// The slots are encrypted too. This form is only in memory and in messages to gateways.
     Encrypted(Gate<11>, VolumeKey),
     /// Stands for `Encrypted` in a record, and only names the volume's key. Nothing can be done with it.
     Locked(Gate<11>, KeyId),
@@ -60,16 +62,17 @@ impl ExtentKey {
     }
 
     pub(super) fn for_signing_and_encrypting(&self) -> (ExpandedKey, Option<XtsKey>) {
-        let siv = |key: &[u8]| {
-            let key = UnboundKey::new(&AES_128_GCM_SIV, key).expect("it has 16 bytes");
-            ExpandedKey(Expanded::AesGcmSiv(LessSafeKey::new(key)))
-        };
         match self.1.get() {
             None => (ExpandedKey(Expanded::Hmac(Box::new(hmac::Key::new(hmac::HMAC_SHA256, &self.0)))), None),
-            Some(SigningMethod::AesGcmSiv) => (siv(&self.0), None),
+            Some(SigningMethod::AesGcmSiv) => {
+                let key = UnboundKey::new(&AES_128_GCM_SIV, &self.0).expect("it has 16 bytes");
+                (ExpandedKey(Expanded::AesGcmSiv(LessSafeKey::new(key))), None)
+            }
             Some(SigningMethod::Encrypted(_, volume_key)) => {
-                let keys: [u8; 80] = derive(&volume_key.0, &self.0, "weir extent keys");
-                (siv(&keys[64..]), keys.first_chunk().copied())
+                let keys: [u8; 96] = derive(&volume_key.0, &self.0, "weir extent keys");
+                let [.., hashing, encrypting] = keys.as_chunks().0 else { unreachable!("there are six") };
+                let gmac = Box::new(EncryptedGmac::new(hashing, encrypting));
+                (ExpandedKey(Expanded::Gmac(gmac)), keys.first_chunk().copied())
             }
             Some(SigningMethod::Locked(..)) => panic!("a leader unlocks every key before it uses any"),
         }
@@ -94,6 +97,7 @@ enum Expanded {
     /// It is boxed, since it has over a kibibyte.
     Hmac(Box<hmac::Key>),
     AesGcmSiv(LessSafeKey),
+    Gmac(Box<EncryptedGmac>),
 }
 
 impl ExpandedKey {
@@ -104,7 +108,10 @@ impl ExpandedKey {
 
     fn sign<const BYTES: usize>(&self, place: &[u8], bytes: &[u8]) -> [u8; BYTES] {
         let start_of = |signature: &[u8]| *signature.first_chunk().expect("it has 16 bytes or more");
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..place.len()].copy_from_slice(place);
         match &self.0 {
+            Expanded::Gmac(key) => start_of(&key.sign(nonce, bytes)),
             Expanded::Hmac(key) => {
                 let mut context = hmac::Context::with_key(key);
                 context.update(place);
@@ -112,8 +119,6 @@ impl ExpandedKey {
                 start_of(context.sign().as_ref())
             }
             Expanded::AesGcmSiv(key) => {
-                let mut nonce = [0; NONCE_LEN];
-                nonce[..place.len()].copy_from_slice(place);
                 // The name asks for more than this cipher needs.
                 let nonce = Nonce::assume_unique_for_key(nonce);
                 let tag = key.seal_in_place_separate_tag(nonce, Aad::from(bytes), &mut []);

@@ -6,6 +6,7 @@
 //! An extent's slots are [signed](signer) if it has a key, and are first encrypted if that comes with a volume's
 //! key. Nothing else looks into a stored slot, except that [`Protection::reveal_tag`] does for a tag that has come alone.
 
+mod gmac;
 mod key;
 mod protected;
 mod recent;

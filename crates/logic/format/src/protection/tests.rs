@@ -81,7 +81,7 @@ fn hex(bytes: &[u8]) -> String {
 fn encrypted_slots_and_wrapped_keys_are_those_that_the_format_describes() {
     let stored = encrypting(2).protect(9, plain_slots(volume(7)));
     assert_eq!(hex(&stored[..8]), "93c69dafa5b68065");
-    assert_eq!(hex(&stored[BLOCK_BYTES - 4..slot::BODY_BYTES]), "cf10c580abf8fb1169dc43be8f1d3c73");
+    assert_eq!(hex(&stored[BLOCK_BYTES - 4..slot::BODY_BYTES]), "cf10c580e7aa40fa6ff574b43d4448c8");
     let (root, key) = (RootKey::derived_from(b"material"), VolumeKey([2; 32]));
     assert_eq!([root.id(), key.id()].map(|id| id.to_string()), ["71318febc2a09e07", "be02695086af2515"]);
     assert_eq!(
