@@ -6,12 +6,12 @@ use std::io;
 use std::num::NonZero;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use weir_host::Instant;
+use weir_host::{Instant, Streams};
 
 use crate::admission::Admission;
 use crate::affinity::Affinity;
@@ -33,8 +33,8 @@ const POLLS_PER_CLOCK_READING: u32 = 16;
 /// By default Linux lets a sleep run 50 µs over, which is much of a pause.
 const TIMER_SLACK_NANOS: u64 = 1000;
 
-/// Until this [`Instant`], some loop of the process counts as serving a crowd.
-static CROWDED_UNTIL: AtomicU64 = AtomicU64::new(0);
+/// How many streams all the loops of the process serve.
+static STREAMS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local!(static CURRENT: RefCell<Weak<EventLoop>> = const { RefCell::new(Weak::new()) });
 
@@ -101,6 +101,13 @@ impl EventLoop {
         wake::make_ready(task);
     }
 
+    pub fn note_streams(&self, streams: Streams) {
+        let before = std::mem::replace(&mut self.pacer.borrow_mut().streams, streams);
+        if streams.active != before.active {
+            STREAMS.fetch_add(streams.active.wrapping_sub(before.active), Ordering::Relaxed);
+        }
+    }
+
     /// Moves the calling task to another part of the turns.
     pub fn run_in(&self, stage: Stage) {
         self.running.get().into_iter().for_each(|task| wake::set_stage(task, stage));
@@ -110,6 +117,7 @@ impl EventLoop {
     pub fn run<T>(&self, main: impl Future<Output = T>) -> T {
         let outcome = self.turn_until(main);
         self.tasks.clear();
+        self.note_streams(Streams::default());
         spare_blocks::release();
         relief::relieve(false);
         outcome
@@ -154,13 +162,12 @@ impl EventLoop {
         if now - reviews.reviewed_at >= BETWEEN_REVIEWS {
             reviews.reviewed_at = now;
             if pacer.has_crowd() {
-                CROWDED_UNTIL.store((now + 2 * BETWEEN_REVIEWS).0, Ordering::Relaxed);
                 reviews.affinity.review(now);
             }
             spare_blocks::renew();
         }
         let load = if pacer.is_quiet(elapsed) { Load::UNKNOWN } else { Load::recent(now) };
-        pacer.decide(elapsed, load, now.0 < CROWDED_UNTIL.load(Ordering::Relaxed));
+        pacer.decide(elapsed, load, STREAMS.load(Ordering::Relaxed));
         relief::review(worked.div_duration_f32(elapsed), pacer.has_crowd(), load);
     }
 

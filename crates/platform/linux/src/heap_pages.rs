@@ -112,14 +112,19 @@ mod tests {
         let mut memory = vec![0u8; 2 * LEAST_ARENA_BYTES];
         let first = memory.as_ptr().align_offset(HUGE_PAGE_BYTES);
         let (unused, used) = memory[first..][..2 * HUGE_PAGE_BYTES].split_at_mut(HUGE_PAGE_BYTES);
-        let (mut pages, is_huge) = (HeapPages::default(), |pages: &HeapPages, it: &[u8]| pages.huge.contains(&it.as_ptr().addr()));
+        let (mut pages, is_huge) =
+            (HeapPages::default(), |pages: &HeapPages, it: &[u8]| pages.huge.contains(&it.as_ptr().addr()));
         for round in 1..4 {
             used.iter_mut().step_by(8191).for_each(|byte| *byte += 1);
-            assert!(stretches().contains(&used.as_ptr().addr()) && resident_share(used.as_ptr().addr()) >= 0.5);
+            assert!(
+                stretches().contains(&used.as_ptr().addr()) && resident_share(used.as_ptr().addr()) >= 0.5
+            );
             pages.use_huge_pages();
             assert!(!is_huge(&pages, unused));
             pages.give_up_huge_pages();
-            assert!(used.iter().enumerate().all(|(at, &byte)| byte == if at % 8191 == 0 { round } else { 0 }));
+            assert!(
+                used.iter().enumerate().all(|(at, &byte)| byte == if at % 8191 == 0 { round } else { 0 })
+            );
         }
     }
 }

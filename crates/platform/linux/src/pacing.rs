@@ -9,7 +9,7 @@
 //! - Otherwise it **waits** to be woken.
 //!
 //! A few clients that each wait for their answers would only be slowed by pauses, and a crowd gains little from polling. So only a
-//! process with a crowd pauses, and only a loop without one polls.
+//! process with many streams pauses, and only a loop without a crowd polls.
 
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
 /// So it does not poll between the requests of a light load, although each of them brings a burst of messages.
 const SOON: Duration = Duration::from_micros(500);
 const TIME_PER_SILENCE: u32 = 5;
+const LEAST_STREAMS_TO_PAUSE: usize = 8;
 const EQUALLY_BUSY_STREAMS_OF_A_CROWD: usize = 12;
 /// So many streams are a crowd, even if one of them makes most of the requests.
 const STREAMS_OF_A_CROWD: usize = 32;
@@ -83,11 +84,11 @@ impl Pacer {
         LONGEST_PERIOD * 4 * self.messages < elapsed
     }
 
-    /// A gateway moves its hottest volumes to threads of their own, which pause with the rest of a `crowded` process.
-    pub fn decide(&mut self, elapsed: Duration, load: Load, is_crowded: bool) {
+    /// A gateway spreads its volumes over threads, and these pause together. So `all_streams` are those of the whole process.
+    pub fn decide(&mut self, elapsed: Duration, load: Load, all_streams: usize) {
         let gap = elapsed / std::mem::take(&mut self.messages).max(1);
         let period = LONGEST_PERIOD.mul_f32(load.shortage()).min(gap * ENOUGH_MESSAGES);
-        self.period = if is_crowded { period } else { Duration::ZERO };
+        self.period = if all_streams >= LEAST_STREAMS_TO_PAUSE { period } else { Duration::ZERO };
         self.expects_messages = gap < self.period / 2;
         let is_steady = std::mem::take(&mut self.long_silences) * TIME_PER_SILENCE < elapsed && gap < SOON;
         self.polls = load.leaves_cores_spare() && is_steady && !self.has_crowd();
@@ -128,7 +129,7 @@ mod tests {
         let mut pacer =
             Pacer { streams: Streams::equally_busy(streams), heard_at: START, ..Pacer::default() };
         pacer.note_messages(100, START);
-        pacer.decide(100 * gap, load, pacer.has_crowd());
+        pacer.decide(100 * gap, load, streams);
         pacer
     }
 
@@ -154,11 +155,11 @@ mod tests {
     }
 
     #[test]
-    fn a_few_streams_pause_only_beside_a_crowd() {
-        let mut pacer = serving(8, OFTEN, FULL);
+    fn a_few_streams_pause_only_beside_those_of_other_loops() {
+        let mut pacer = serving(7, OFTEN, FULL);
         assert_eq!(rest_of(&pacer, SELDOM), Rest::Wait);
         pacer.note_messages(100, START);
-        pacer.decide(100 * OFTEN, FULL, true);
+        pacer.decide(100 * OFTEN, FULL, 8);
         assert_eq!(rest_of(&pacer, SELDOM), Rest::Pause(LONGEST_PERIOD - WORK));
     }
 
@@ -185,7 +186,7 @@ mod tests {
     fn a_loop_does_not_poll_between_bursts() {
         let mut pacer = serving(1, OFTEN, IDLE);
         (1..=10).for_each(|nth| pacer.note_messages(20, START + SELDOM * nth));
-        pacer.decide(10 * SELDOM, IDLE, false);
+        pacer.decide(10 * SELDOM, IDLE, 1);
         assert_eq!(pacer.rest(START, START + 10 * SELDOM, None), Rest::Wait);
     }
 

@@ -111,7 +111,11 @@ struct Stack {
 
 impl Stack {
     const fn without_room() -> Self {
-        Self { count: Cell::new(0), limit: Cell::new(0), blocks: [const { Cell::new(std::ptr::null_mut()) }; _] }
+        Self {
+            count: Cell::new(0),
+            limit: Cell::new(0),
+            blocks: [const { Cell::new(std::ptr::null_mut()) }; _],
+        }
     }
 
     #[inline]

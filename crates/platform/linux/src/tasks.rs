@@ -46,7 +46,9 @@ impl Tasks {
 
     /// Polls a task, unless it has ended.
     pub fn poll(&self, id: TaskId, cx: &mut Context<'_>) {
-        let Some(mut task) = self.places.borrow_mut().get_mut(id.index()).and_then(Option::take) else { return };
+        let Some(mut task) = self.places.borrow_mut().get_mut(id.index()).and_then(Option::take) else {
+            return;
+        };
         if task.as_mut().poll(cx).is_ready() {
             self.free.borrow_mut().push(id);
         } else {

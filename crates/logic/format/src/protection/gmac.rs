@@ -23,7 +23,8 @@ impl EncryptedGmac {
         let mut expanded = MaybeUninit::<sys::AES_KEY>::zeroed();
         // SAFETY: It reads as many bits as the key has. The expanded key is only numbers, so any bytes are valid for it.
         let (outcome, encrypting) = unsafe {
-            let outcome = sys::AES_set_encrypt_key(encrypting.as_ptr(), 8 * KEY_BYTES as u32, expanded.as_mut_ptr());
+            let outcome =
+                sys::AES_set_encrypt_key(encrypting.as_ptr(), 8 * KEY_BYTES as u32, expanded.as_mut_ptr());
             (outcome, expanded.assume_init())
         };
         assert_eq!(outcome, 0, "AES takes a key of this length");
@@ -33,9 +34,14 @@ impl EncryptedGmac {
 
     /// A nonce may be used any number of times.
     pub fn sign(&self, nonce: [u8; NONCE_LEN], bytes: &[u8]) -> [u8; TAG_BYTES] {
-        let bare = self.hashing.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(bytes), &mut []);
+        let bare = self.hashing.seal_in_place_separate_tag(
+            Nonce::assume_unique_for_key(nonce),
+            Aad::from(bytes),
+            &mut [],
+        );
         let bare = bare.expect("there is nothing to encrypt");
-        let (bare, mut tag): (&[u8; TAG_BYTES], _) = (bare.as_ref().try_into().expect("it is a block"), [0; TAG_BYTES]);
+        let (bare, mut tag): (&[u8; TAG_BYTES], _) =
+            (bare.as_ref().try_into().expect("it is a block"), [0; TAG_BYTES]);
         // SAFETY: Both are whole blocks, and the key has been expanded.
         unsafe { sys::AES_encrypt(bare.as_ptr(), tag.as_mut_ptr(), &self.encrypting) };
         tag
