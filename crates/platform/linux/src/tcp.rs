@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::{inherited, names};
 
@@ -34,6 +34,7 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
         (None, Ok(SocketAddr::V6(all))) if all.ip().is_unspecified() => bind_everywhere(all.port())?,
         (None, _) => TcpListener::bind(address)?,
     };
+    spare_loopback_the_pacing(&listener, listener.local_addr()?);
     rustix::net::listen(&listener, BACKLOG)?;
     Ok(listener)
 }
@@ -65,7 +66,7 @@ async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<(TcpStream, Sock
     let mut attempts = pin!(FuturesUnordered::new());
     let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
     for &address in addresses {
-        attempts.push(async move { Ok((TcpStream::connect(address).await?, address)) });
+        attempts.push(async move { Ok((connect_to(address).await?, address)) });
         if let Ok(Some(ended)) = tokio::time::timeout(NEXT_ADDRESS_AFTER, attempts.next()).await {
             outcome = ended;
         }
@@ -81,12 +82,24 @@ async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<(TcpStream, Sock
     outcome
 }
 
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    spare_loopback_the_pacing(&socket, address);
+    socket.connect(address).await
+}
+
+/// There is no congestion there to control, and BBR's pacing takes a third of a bulk transfer's speed. This does all its good only
+/// before the connection is made, since Linux goes on pacing one that has begun with BBR.
+fn spare_loopback_the_pacing(socket: impl AsFd, address: SocketAddr) {
+    if address.ip().to_canonical().is_loopback() {
+        let _ = sockopt::set_tcp_congestion(socket, "reno");
+    }
+}
+
 pub fn configure(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    if stream.peer_addr().is_ok_and(|peer| peer.ip().to_canonical().is_loopback()) {
-        // There is no congestion here to control, and BBR's pacing takes a third of a bulk transfer's speed.
-        let _ = sockopt::set_tcp_congestion(stream, "reno");
-    }
+    // A listener on all addresses could not know.
+    stream.peer_addr().into_iter().for_each(|peer| spare_loopback_the_pacing(stream, peer));
     sockopt::set_socket_keepalive(stream, true)?;
     sockopt::set_tcp_keepidle(stream, PROBE_AFTER)?;
     sockopt::set_tcp_keepintvl(stream, PROBE_EVERY)?;
@@ -124,7 +137,6 @@ pub fn bear_with_pause(socket: BorrowedFd<'_>) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
-    use std::os::fd::AsFd;
 
     use super::*;
 
@@ -183,6 +195,17 @@ mod tests {
         std::thread::sleep(Duration::from_millis(500));
         bear_with_pause(sender.as_fd()).unwrap();
         assert_eq!(u128::from(sockopt::tcp_user_timeout(&sender).unwrap()), DEAD_AFTER.as_millis());
+    }
+
+    #[test]
+    fn both_ends_of_a_loopback_connection_begin_without_pacing() {
+        let listener = listen("127.0.0.1:0").unwrap();
+        let scenario = async |_| {
+            let near = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+            let far = listener.accept().unwrap().0;
+            assert_eq!([near.as_fd(), far.as_fd()].map(|it| sockopt::tcp_congestion(it).unwrap()), ["reno"; 2]);
+        };
+        crate::run(scenario).unwrap();
     }
 
     #[test]
