@@ -16,7 +16,7 @@ use weir_host::{Instant, Streams};
 use crate::admission::Admission;
 use crate::affinity::Affinity;
 use crate::clock::{self, Clock};
-use crate::load::Load;
+use crate::load::{self, Load};
 use crate::mailbox::Mailbox;
 use crate::pacing::{BETWEEN_DECISIONS, Pacer, Rest};
 use crate::poller::Poller;
@@ -167,6 +167,7 @@ impl EventLoop {
             spare_blocks::renew();
         }
         let load = if pacer.is_quiet(elapsed) { Load::UNKNOWN } else { Load::recent(now) };
+        pacer.own_cores = load::own_cores();
         pacer.decide(elapsed, load, STREAMS.load(Ordering::Relaxed));
         relief::review(worked.div_duration_f32(elapsed), pacer.has_crowd(), load);
     }

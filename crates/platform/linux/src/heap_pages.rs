@@ -18,7 +18,7 @@ use crate::code_pages::{HUGE_PAGE_BYTES, MADV_COLLAPSE};
 const LEAST_ARENA_BYTES: usize = 32 << 20;
 const SMALLEST_PAGE_BYTES: usize = 4 << 10;
 /// A stretch is moved once this share of it is resident.
-const DENSE_FROM: f32 = 0.3;
+const DENSE_FROM: f32 = 0.5;
 /// Other threads cannot touch a stretch while it is being copied. So each copy is followed by a rest that is this much longer.
 const REST_PER_COPY: u32 = 8;
 
@@ -115,7 +115,7 @@ mod tests {
         let (mut pages, is_huge) =
             (HeapPages::default(), |pages: &HeapPages, it: &[u8]| pages.huge.contains(&it.as_ptr().addr()));
         for round in 1..4 {
-            used.iter_mut().step_by(8191).for_each(|byte| *byte += 1);
+            used.iter_mut().step_by(4099).for_each(|byte| *byte += 1);
             assert!(
                 stretches().contains(&used.as_ptr().addr()) && resident_share(used.as_ptr().addr()) >= 0.5
             );
@@ -123,7 +123,7 @@ mod tests {
             assert!(!is_huge(&pages, unused));
             pages.give_up_huge_pages();
             assert!(
-                used.iter().enumerate().all(|(at, &byte)| byte == if at % 8191 == 0 { round } else { 0 })
+                used.iter().enumerate().all(|(at, &byte)| byte == if at % 4099 == 0 { round } else { 0 })
             );
         }
     }

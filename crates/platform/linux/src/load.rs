@@ -18,6 +18,9 @@ const TICKS_PER_SECOND: f32 = 100.0;
 const BETWEEN_READINGS: Duration = Duration::from_millis(200);
 /// Below this, cores may be spent to save time.
 const SPARE_BELOW: f32 = 0.4;
+/// A lone writer keeps about this many cores busy while its gateway and its three nodes poll. A small machine allows that too, or
+/// polling would put an end to itself there.
+const CORES_OF_A_LONE_WRITER: f32 = 6.0;
 /// From here on, more threads would only take cores from each other.
 const CROWDED_FROM: f32 = 0.6;
 /// From here on, time is spent to save cores. Requests have begun to queue for them, and where a core has two threads, none is
@@ -29,6 +32,8 @@ const PRESSED_FROM: f32 = 0.72;
 const JAMMED_FROM: f32 = 0.85;
 
 static LOAD: AtomicU32 = AtomicU32::new(Load::UNKNOWN.0.to_bits());
+/// How many cores the process may use. It is zero while that is unknown, and under a quota.
+static OWN_CORES: AtomicU32 = AtomicU32::new(0);
 static NEXT_READING: AtomicU64 = AtomicU64::new(0);
 /// When the cores' idle ticks were last read, and how many they were.
 static LAST_READING: Mutex<Option<(Instant, u64)>> = Mutex::new(None);
@@ -56,6 +61,11 @@ impl Load {
         self.0 < SPARE_BELOW
     }
 
+    pub fn allows_polling(self, own_cores: u32) -> bool {
+        let is_little = self.0 * (own_cores as f32) < CORES_OF_A_LONE_WRITER && self.0 < FULL_FROM;
+        self.leaves_cores_spare() || (own_cores > 0 && is_little)
+    }
+
     pub fn leaves_no_room_for_threads(self) -> bool {
         self.0 >= CROWDED_FROM
     }
@@ -71,6 +81,10 @@ impl Load {
     }
 }
 
+pub fn own_cores() -> u32 {
+    OWN_CORES.load(Relaxed)
+}
+
 fn read() {
     let (Ok(table), Ok(cores)) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None)) else {
         return;
@@ -81,6 +95,7 @@ fn read() {
     // Under a quota, cores that are idle are still not this process's to spend.
     let has_quota =
         std::thread::available_parallelism().is_ok_and(|most| most.get() < cores.count() as usize);
+    OWN_CORES.store(if has_quota { 0 } else { cores.count() }, Relaxed);
     let reading = (1.0 - idle_cores / cores.count() as f32).max(if has_quota { SPARE_BELOW } else { 0.0 });
     LOAD.store(f32::midpoint(f32::from_bits(LOAD.load(Relaxed)), reading).to_bits(), Relaxed);
 }
@@ -105,6 +120,14 @@ mod tests {
         let mut cores = CpuSet::new();
         [1, 2].into_iter().for_each(|core| cores.set(core));
         assert_eq!([table, ""].map(|table| idle_ticks(table, &cores)), [523, 0]);
+    }
+
+    #[test]
+    fn a_lone_writer_may_poll_on_a_small_machine_unless_that_is_full_or_has_a_quota() {
+        let allows = |(busy, cores): (f32, u32)| Load(busy / cores as f32).allows_polling(cores);
+        assert_eq!([(5.0, 8), (5.0, 12), (12.0, 32), (3.0, 4)].map(allows), [true; 4]);
+        assert_eq!([(6.5, 8), (6.5, 12), (13.0, 32), (3.5, 4)].map(allows), [false; 4]);
+        assert!(!Load(SPARE_BELOW).allows_polling(0));
     }
 
     #[test]

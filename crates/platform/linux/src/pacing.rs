@@ -46,6 +46,7 @@ pub enum Rest {
 #[derive(Default)]
 pub struct Pacer {
     pub streams: Streams,
+    pub own_cores: u32,
     shared_waits: u32,
     /// The least time from the start of one turn to the start of the next.
     period: Duration,
@@ -91,7 +92,7 @@ impl Pacer {
         self.period = if all_streams >= LEAST_STREAMS_TO_PAUSE { period } else { Duration::ZERO };
         self.expects_messages = gap < self.period / 2;
         let is_steady = std::mem::take(&mut self.long_silences) * TIME_PER_SILENCE < elapsed && gap < SOON;
-        self.polls = load.leaves_cores_spare() && is_steady && !self.has_crowd();
+        self.polls = load.allows_polling(self.own_cores) && is_steady && !self.has_crowd();
     }
 
     /// Says how to rest after the turn that `began` then, given the next `alarm`.

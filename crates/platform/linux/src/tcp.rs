@@ -203,7 +203,10 @@ mod tests {
         let scenario = async |_| {
             let near = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
             let far = listener.accept().unwrap().0;
-            assert_eq!([near.as_fd(), far.as_fd()].map(|it| sockopt::tcp_congestion(it).unwrap()), ["reno"; 2]);
+            assert_eq!(
+                [near.as_fd(), far.as_fd()].map(|it| sockopt::tcp_congestion(it).unwrap()),
+                ["reno"; 2]
+            );
         };
         crate::run(scenario).unwrap();
     }
