@@ -4,6 +4,8 @@
 //! the values at 0..k of one polynomial of degree below k, and parity piece i holds its value at i. Encoding
 //! and decoding are thus the same step, Lagrange interpolation, and there is no matrix to invert or cache.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rustfs_erasure_codec::galois_8::{add, div, mul, mul_slice, mul_slice_xor};
 use smallvec::SmallVec;
@@ -40,14 +42,16 @@ impl Weights {
     }
 }
 
-/// Returns the slots of piece `wanted`, from exactly k distinct pieces of equally many whole slots.
-pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: usize) -> Bytes {
-    let (weights, length) = (Weights::new(codec, known, wanted), known[0].1.len());
-    let mut slots = Vec::with_capacity(length);
-    while slots.len() < length {
-        weights.push_slot(known, &mut slots);
+/// Returns the slots of each `wanted` piece, from exactly k distinct pieces of equally many whole slots. Each known byte is
+/// fetched from memory once.
+pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: Range<usize>) -> Vec<Bytes> {
+    let length = known[0].1.len();
+    let mut made =
+        Vec::from_iter(wanted.map(|piece| (Weights::new(codec, known, piece), Vec::with_capacity(length))));
+    for _ in 0..length / SLOT_BYTES {
+        made.iter_mut().for_each(|(weights, slots)| weights.push_slot(known, slots));
     }
-    slots.into()
+    made.into_iter().map(|(_, slots)| slots.into()).collect()
 }
 
 /// Like [`interpolate`], but for any equally long parts of the slots' bodies.

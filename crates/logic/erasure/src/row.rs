@@ -12,8 +12,7 @@ use crate::interpolate::{Known, interpolate};
 pub fn cut_row(stripe: Stripe, row: Bytes) -> Vec<Bytes> {
     let mut units = data_units(stripe, row);
     let data: Known = units.iter().map(|unit| &unit[..]).enumerate().collect();
-    let parity: Vec<Bytes> =
-        (stripe.data()..stripe.width()).map(|piece| interpolate(stripe.codec(), &data, piece)).collect();
+    let parity = interpolate(stripe.codec(), &data, stripe.data()..stripe.width());
     drop(data);
     units.extend(parity);
     units
