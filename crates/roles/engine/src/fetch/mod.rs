@@ -23,6 +23,7 @@ mod recovery;
 mod retry;
 mod rewarming;
 mod signed;
+mod sparse;
 mod squeezed;
 mod stalls;
 

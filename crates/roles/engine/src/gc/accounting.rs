@@ -15,6 +15,7 @@ use weir_wire::control::{Garbage, Renew};
 use weir_wire::node::MAX_CALL_SLOTS;
 use weir_wire::types::Keeping;
 
+use super::dead_slots::DeadSlots;
 use super::estimates::Estimates;
 use crate::blocks::BLOCK;
 use crate::error::IoError;
@@ -36,6 +37,7 @@ pub struct Accounting {
     pub(super) extents: Rc<Extents>,
     pub(super) map: Rc<PagedMap>,
     pub(super) estimates: RefCell<Estimates>,
+    pub(super) dead_slots: RefCell<DeadSlots>,
     /// The births of the flush that is under way. Its sources are not deleted by their counts, or its output would be refused.
     pub(super) being_flushed: RefCell<Option<Range<ExtentNumber>>>,
     summary: RefCell<StoredSummary>,
@@ -138,6 +140,7 @@ impl Accounting {
             extents,
             map,
             estimates: RefCell::default(),
+            dead_slots: RefCell::default(),
             being_flushed: RefCell::default(),
             summary: RefCell::default(),
             reported_garbage: Cell::default(),
@@ -155,6 +158,8 @@ impl Accounting {
     pub fn note_dead(&self, block: u64, born: Location) {
         if let Some(home) = self.extents.cold_home_of(Name::block(block, born)) {
             self.estimates.borrow_mut().note_death(home.id.number, BLOCK);
+        } else if !born.is_lost() && born.extent() >= self.extents.kept_from() {
+            self.dead_slots.borrow_mut().insert(born);
         }
     }
 
@@ -162,6 +167,7 @@ impl Accounting {
     /// controller is told.
     pub(super) fn measure(&self) -> (Vec<Kept>, Totals) {
         self.estimates.borrow_mut().retain(|number| self.extents.cold(number).is_some());
+        self.dead_slots.borrow_mut().retain(|number| self.extents.all().entry(number).is_some());
         let kept = self.kept();
         let totals = self.totals(kept.iter());
         self.extents.set_garbage(totals.reclaimable());

@@ -170,11 +170,17 @@ impl Flush<'_> {
     }
 
     async fn read(&self, source: &Source, (first, count): (Location, u32)) -> Result<Found, Stop> {
-        let Replacer { ownership, extent_reader, map, scheduler, .. } = self.replacer;
-        let _permit =
-            scheduler.admit(scheduler::Class::CleaningRead, count.min(SLICE_SLOTS), self.job.urgency).await;
-        self.replacer.keep_to_flood_limit(slot::bytes_of(count.min(SLICE_SLOTS))).await;
+        let Replacer { ownership, extent_reader, map, scheduler, accounting, .. } = self.replacer;
+        let wanted = accounting.dead_slots.borrow().others_among(first, count);
+        let Some((&from, &last)) = wanted.first().zip(wanted.last()) else { return Ok(Found::default()) };
+        let (at, cost) = (|slot| Location::new(source.number, slot), SLICE_SLOTS.min(wanted.len() as u32));
+        let _permit = scheduler.admit(scheduler::Class::CleaningRead, cost, self.job.urgency).await;
+        self.replacer.keep_to_flood_limit(slot::bytes_of(cost)).await;
         let attempt = async || {
+            if let Some(read) = extent_reader.fetch_sparsely(source.number, &wanted).await {
+                return Ok(wanted.iter().zip(0..).map(|(&slot, nth)| (at(slot), read.only(nth))).collect());
+            }
+            let (first, count) = (at(from), last + 1 - from);
             let read =
                 extent_reader.fetch_remaining(first, count, ReadOptions::plain(Class::Background)).await;
             read.map_err(|failure| Failed { at: first, failure })

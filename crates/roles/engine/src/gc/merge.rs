@@ -66,10 +66,17 @@ impl Survivor {
     }
 }
 
-/// Slots of one source that lie in a row in one piece.
+/// Slots of one source that lie near each other in one piece, in rising order.
 struct Read {
     source: usize,
-    slots: Range<u32>,
+    slots: Vec<u32>,
+}
+
+impl Read {
+    /// Returns the slots with the dead ones between them.
+    fn range(&self) -> Range<u32> {
+        self.slots[0]..self.slots[self.slots.len() - 1] + 1
+    }
 }
 
 struct Merge<'a> {
@@ -265,12 +272,13 @@ impl Merge<'_> {
             };
             for slot in survivor.slots() {
                 match latest[source] {
-                    Some((nth, limit)) if slot < limit && may_skip(reads[nth].slots.end..slot) => {
-                        reads[nth].slots.end = slot + 1
+                    Some((nth, limit)) if slot < limit && may_skip(reads[nth].range().end..slot) => {
+                        let is_new = slot >= reads[nth].range().end;
+                        reads[nth].slots.extend(is_new.then_some(slot));
                     }
                     _ => {
                         latest[source] = Some((reads.len(), slot + self.slots_in_a_row(source, slot)));
-                        reads.push(Read { source, slots: slot..slot + 1 });
+                        reads.push(Read { source, slots: vec![slot] });
                     }
                 }
             }
@@ -288,16 +296,26 @@ impl Merge<'_> {
         }
     }
 
-    async fn read(&self, Read { source, slots }: Read) -> Result<(Range<u32>, Revealed), Stop> {
+    /// Returns the numbers of the slots that it has read, which may be more than are wanted.
+    async fn read(&self, read: Read) -> Result<(Vec<u32>, Revealed), Stop> {
+        let (range, Read { source, slots }) = (read.range(), read);
         let (Replacer { extent_reader, scheduler, .. }, extent) =
             (self.replacer, self.cursors[source].source.extent);
         let _permit =
             scheduler.admit(scheduler::Class::CleaningRead, slots.len() as u32, self.job.urgency).await;
         self.replacer.keep_to_flood_limit(slot::bytes_of(slots.len() as u32)).await;
         let attempt = async || {
-            extent_reader.fetch_cold(extent, slots.clone(), ReadOptions::plain(Class::Background)).await
+            let is_right = |read: &Revealed| {
+                slots.iter().zip(0..).all(|(&slot, nth)| extent.check_tags(slot, &read.only(nth)).is_ok())
+            };
+            if let Some(read) = extent_reader.fetch_sparsely(extent.id.number, &slots).await.filter(is_right)
+            {
+                return Ok((slots.clone(), read));
+            }
+            let read = extent_reader.fetch_cold(extent, range.clone(), ReadOptions::plain(Class::Background));
+            Ok((range.clone().collect(), read.await?))
         };
-        Ok((slots.clone(), self.replacer.read(extent.id.number, attempt).await?))
+        self.replacer.read(extent.id.number, attempt).await
     }
 
     /// Reads the survivors' bytes. The `heat` is that of each source's slots.
@@ -309,7 +327,7 @@ impl Merge<'_> {
         let reads = Box::pin(
             stream::iter(self.plan_reads(survivors)).map(|read| self.read(read)).buffered(READS_AT_ONCE),
         );
-        let buffers = vec![(0..0, Revealed::default()); self.cursors.len()];
+        let buffers = vec![(Vec::new(), Revealed::default()); self.cursors.len()];
         stream::try_unfold((survivors, reads, buffers), move |(left, mut reads, mut buffers)| async move {
             let (step, rest) = left.split_at(step_length(left, |it| it.name.key));
             let mut entries = Vec::with_capacity(step.len());
@@ -317,13 +335,13 @@ impl Merge<'_> {
                 let mut stored = [Bytes::new(), Bytes::new()];
                 let bytes = place.map_or(0..0, Place::bytes);
                 for (slot, stored) in survivor.slots().zip(&mut stored) {
-                    if !buffers[source].0.contains(&slot) {
+                    if buffers[source].0.last() < Some(&slot) {
                         buffers[source] = reads.try_next().await?.expect("each slot has a read");
                     }
                     let ((slots, read), start) = (&buffers[source], slot * BLOCK_BYTES as u32);
                     let within = |offset: u32| (offset.saturating_sub(start) as usize).min(BLOCK_BYTES);
-                    *stored =
-                        read.block(slot - slots.start).slice(within(bytes.start)..within(bytes.end)).into();
+                    let nth = slots.binary_search(&slot).expect("a read has the slots that were planned");
+                    *stored = read.block(nth as u32).slice(within(bytes.start)..within(bytes.end)).into();
                 }
                 // An entry is on flash only if all its slots are. By the hottest, heat would spread with each merge.
                 let on_flash =

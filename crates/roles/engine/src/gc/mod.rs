@@ -11,6 +11,7 @@ mod barrier;
 mod checkpoint;
 mod cut_priority;
 mod cutter;
+mod dead_slots;
 mod due;
 mod estimates;
 mod flush;

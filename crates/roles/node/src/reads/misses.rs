@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use weir_core::{PieceId, slot};
-use weir_wire::node::MAX_CALL_SLOTS;
+use weir_wire::node::{Class, MAX_CALL_SLOTS};
 
 use super::{Fetch, Place, Reads, priority_of};
 use crate::store::Store;
@@ -35,8 +35,11 @@ impl Reads {
         fetches: Vec<(Place, Fetch)>,
         reads: usize,
     ) {
+        let is_background = fetches[0].1.read.class == Class::Background;
         let max_gap = |piece| match () {
             _ if store.is_on_quick_device(piece) => MAX_QUICK_GAP_SLOTS,
+            // A merge has weighed its gaps against seeks already.
+            _ if is_background => MAX_CALL_SLOTS,
             _ if reads <= SPARSE_READS => MAX_SPARSE_GAP_SLOTS,
             _ => MAX_GAP_SLOTS,
         };

@@ -26,7 +26,7 @@ use weir_core::PieceId;
 use weir_core::slot::{self, MAX_STORED_SLOTS, bytes_of};
 use weir_device::{Arrivals, Device, Priority};
 use weir_host::{Host, Instant};
-use weir_wire::node::{Flow, MAX_CALL_SLOTS, NodeError, Read};
+use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError, Read};
 
 pub use self::call::Answer;
 use self::call::{Call, Place};
@@ -128,7 +128,9 @@ impl Reads {
             let read =
                 Read { flow: Flow { is_quiet: read.flow.is_quiet || has_waited, ..read.flow }, ..read };
             let (mut rest, mut is_miss) = (slots_of(&read), has_waited);
-            while let Some((shard, run)) = shard.as_ref().zip(lookup::first_stretch(&runs, &rest)) {
+            // A merge's reads share one seek, and what lies between two of them is read anyway.
+            let usable = shard.as_ref().filter(|_| read.class != Class::Background || misses.is_empty());
+            while let Some((shard, run)) = usable.zip(lookup::first_stretch(&runs, &rest)) {
                 let (device, offset) = shard.locate(run.address);
                 self.start_part(
                     call,
