@@ -11,10 +11,12 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use weir_core::{ExtentId, NodeId, Piece, slot};
+use weir_wire::types::Extent;
 
 use super::{Move, Repairs, Resources, planned_node};
 use crate::context::TICK;
 use crate::extents::{is_open, piece_bytes};
+use crate::membership::Membership;
 
 /// A round makes way for at most this many extents, with as many moves.
 const MAX_MOVES: usize = 4096;
@@ -134,11 +136,12 @@ impl Repairs {
     /// Sends a piece to the freest node that has room for it, if there is one.
     fn move_aside(&mut self, env: &mut Resources, id: ExtentId, piece: Piece, round: &mut Round) {
         let (bytes, repair) = (piece_bytes(&env.extents[&id]), self.pending.get(&id));
+        let is_sheltered = repair.is_none() && is_sheltered(env.nodes, &env.extents[&id]);
         let can_take = |to: &NodeId| {
             let is_wanted =
-                repair.map_or(env.nodes[*to].takes_pieces(), |repair| !repair.avoided.contains(to));
+                repair.map_or(env.nodes[*to].could_take_pieces(), |repair| !repair.avoided.contains(to));
             is_wanted
-                && !Move { piece, to: *to }.is_rash(env.nodes)
+                && (is_sheltered || !Move { piece, to: *to }.is_rash(env.nodes))
                 && env.space.map().has_room(*to, bytes.max(round.needed_bytes))
                 && self.is_apart(env, id, piece, *to)
         };
@@ -152,10 +155,15 @@ impl Repairs {
             // Otherwise it could seem to await a recheck of its new target, which has been made without it.
             self.update_health(env, id);
         } else {
-            self.move_good_piece(env, id, Move { piece, to });
             self.making_way.push(id);
+            self.move_good_piece(env, id, Move { piece, to });
         }
         round.wanted_bytes = round.wanted_bytes.saturating_sub(bytes);
         round.moves += 1;
     }
+}
+
+/// Whether an extent may get a piece on a node in maintenance. It is then no worse off than those that were there before.
+pub(super) fn is_sheltered(nodes: &Membership, extent: &Extent) -> bool {
+    extent.layout.nodes().all(|node| nodes[node].is_up() && !nodes[node].is_cordoned())
 }

@@ -15,6 +15,7 @@ use weir_host::Instant;
 use weir_placement::Nodes;
 
 use super::hot_extents::HotExtents;
+use super::making_way::is_sheltered;
 use super::narrowing::WideExtents;
 use super::obstacle::Deadline;
 use super::pace::Pace;
@@ -297,7 +298,13 @@ impl Repairs {
         // An output that needs a repair is deleted instead.
         let is_sound = (good == pieces.len() && moving == 0) || is_output(extent);
         if let Some(repair) = self.pending.get_mut(&id).filter(|repair| repair.is_optional) {
-            let can_take = |planned: &Move| env.nodes[planned.to].takes_pieces();
+            let can_take = |planned: &Move| {
+                let to = &env.nodes[planned.to];
+                to.takes_pieces()
+                    || (to.could_take_pieces()
+                        && is_sheltered(env.nodes, extent)
+                        && self.making_way.contains(&id))
+            };
             repair.is_optional = is_sound && repair.moves.first().is_some_and(can_take);
             if repair.is_optional {
                 repair.checked_after = self.rechecks.changes;

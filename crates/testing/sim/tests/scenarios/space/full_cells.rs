@@ -261,7 +261,6 @@ fn a_larger_full_cell_is_repaired_and_takes_trims_before_its_node_is_resumed() {
 }
 
 #[test]
-#[should_panic(expected = "repair has not ended")]
 fn a_full_cell_of_runs_is_repaired_and_takes_trims_before_its_node_is_resumed() {
     check_trims_before_resuming(&Shape { encode_after: 5 * SECOND, ..shape(&TWO_LARGE_NODES, 32) });
 }
