@@ -81,13 +81,16 @@ Their peaks are about twice their mean. The last two changes were measured only 
 
 A fill is flushed once its copies take twice what is still free, and the burst that a paced writer may have shrinks with the room. The longest wait of five fast fills was 1.2 s. It is now under 1 s in four seeds of six, and 1.01 s in the others.
 
+## A loss beside maintenance
+
+A full cell that lost a large node while the other was in maintenance left extents degraded. While that node was away, repair filled the small ones. Making way afterwards
+had to move good pieces to it, which was forbidden, since a drain had once put all copies of an extent on nodes that had been told that they may stop.
+Making way may now put one piece there, if all the extent's other nodes are up and in service. It is then no worse off than the extents that were there before. Drains still wait.
+
 ## What is open
 
-- **A full cell that loses a large node beside maintenance may leave extents degraded.** Its test passes only while nothing has been flushed, so a second one has runs and is expected to fail.
-  While the other large node is away, repair fills the small ones. Making way afterwards would move good pieces to a node in maintenance, which is forbidden. That is read from the code, and has not been traced.
 - **`garbage-and-loss` fails.** After the loss of two of its twelve nodes it carries three quarters of its writes, which wait for the journals.
 - `skew-striped` passes with 91.4% of the bound. The aim of 95% would take a smaller growth reserve.
-- A flush reads all of its log, however little of it is live.
 
 ## Not built
 

@@ -64,15 +64,22 @@ With that refusal, the longest wait of the fast fills is 1.16 s, where their tes
 
 A full cell that loses a large node while another is away for maintenance may fill its small nodes with repairs, and leave nothing for trims once that node is back.
 On `[16, 16, 8, 8, 8, 8]` MiB eight seeds pass. At one and a half times those sizes the first trim is refused, and at twice the sizes six extents stay degraded.
-Version 10 passes at twice the sizes. The cause is not known: planning the extents of the node in maintenance first changed nothing. At twice the sizes all is repaired once the node is resumed.
+Version 10 passes at twice the sizes. Planning the extents of the node in maintenance first changed nothing. [Making way on that node](merge-turns.md#a-loss-beside-maintenance) has mended it.
 
 ## Data that compresses worse
 
 Free space is that of data which does not compress, so it stays true. But an overwrite may be larger than what it replaces, and no one can tell before the flush.
 The controller remembers what each volume stored when the cell became full. One that has swollen by more than 1 in 128 waits for its flushes once the cell is down to its promises,
-and is refused if they do not shrink it. Others go on, and so does a volume within its reservation.
+and counts as *swollen* if they do not shrink it. Others go on, and so does a volume within its reservation. The baseline is in memory, and a failover takes a new one.
 
-This is decided for a volume and not for a write, so a swollen volume is also refused overwrites that are no larger. The baseline is in memory, and a failover takes a new one.
+A swollen volume was first refused every write. Its owner is now told, with each extent and in its grant, and weighs each overwrite: it reads the old blocks, and compresses both sides.
+One that is larger counts as new blocks, so no new rule refuses it. The writes that were queued when the verdict came go in unweighed, once.
+
+| Option | Why not |
+|---|---|
+| Weigh in every full cell, with no verdict on the volume | Each overwrite would wait for a read. And half the writes of a database are a little larger than the last, while its size stays the same |
+| Take the old size from the index | It spares a seek, but blocks in the log have no stored size yet, so it would be a second way |
+| A new grade of extent | Every comparison of grades in the log would get a case, and queued writes would have to be sent back |
 
 ## Not built
 
@@ -88,6 +95,7 @@ This is decided for a volume and not for a write, so a swollen volume is also re
 | In `weir-decisions`: `encoding`, `squeezing`, `histories`, two of `failure_domains`, three of `rogue_workers`, two of `snapshots`, and one each of `repair`, `reserve` and `space` | They are about logs that nodes encode or squeeze, so they run at version 10 with the same assertions. `flushes` and `outputs` have their successors |
 | The rig of `weir-decisions` | It counts promises after each opening, as a tick would. No assertion has changed |
 | `trims_go_on_when_a_node_is_lost_while_another_is_back_…` | Its nodes are doubled, as the pieces are. At four times the former size it fails, and that is a test which is expected to fail |
+| `a_full_cell_refuses_only_the_volume_that_compresses_worse_…`, now `…_finds_swollen_only_…` | It expected the answer `Nowhere`, and now the mark on the extent. `space::swelling` checks which writes a client is refused |
 | The sample `runs.txt` of version 11, and its test | Its records and calls are among the other samples |
 | `space::{capacity, full_cells, promised_room, narrowing, metadata_room}` | Nodes and amounts are resized, since reserves are of 64 slots and room is kept for indexes. The scenes had stopped being full, or fitting. The sizes were found by trial, and the assertions are the same but for the next rows |
 | `trims_of_shared_blocks_whose_room_has_been_lost_…` | It runs at both versions. Only at version 10 must a trim be refused, since no size made them lack room at 11. `trims_of_shared_blocks_give_way_…` has that refusal at 11 |

@@ -77,6 +77,9 @@ pub enum Opened {
         garbage_weight: f32,
         /// Nothing sets this any more.
         is_backed_up: Added<10, bool>,
+        /// The volume's data has come to compress worse in a full cell. Until an opening says otherwise, an overwrite that is
+        /// larger than what it replaces counts as new blocks.
+        is_swollen: Added<11, ()>,
         /// A store that has reached this metadata version has recorded the extent.
         metadata_version: MetadataVersion,
     },

@@ -240,6 +240,8 @@ pub struct Grant {
     pub continues_at: Added<10, (Gate<10>, ExtentNumber)>,
     /// The version's factor on the garbage allowance, until an [opening](super::Opened) brings a newer one.
     pub garbage_weight: Added<11, f32>,
+    /// This too holds until the next opening, which says what it means.
+    pub is_swollen: Added<11, ()>,
     /// The extents that the owner opens on credit are encrypted with this.
     pub key: Added<11, VolumeKey>,
 }

@@ -2,11 +2,12 @@
 //!
 //! In a full cell, an overwrite gives back what it takes, unless it replaces data that compressed better. A volume has then
 //! *swollen*. That is tolerated until the cell is down to what it has promised. From then on the swollen volumes wait for
-//! their flushes, which may shrink them again, and are refused if those do not.
+//! their flushes, which may shrink them again, and if those do not, their owners take only the overwrites that are no larger.
 
 use std::collections::BTreeMap;
 
 use weir_core::VolumeId;
+use weir_core::compat::Added;
 use weir_host::Instant;
 
 use super::SpaceAccounts;
@@ -23,8 +24,29 @@ pub(super) struct Swellings(BTreeMap<VolumeId, Swelling>);
 struct Swelling {
     stored_slots: u64,
     saved_slots: u64,
-    /// When it was first held up, and when it last had a log to flush.
-    held_up: Option<(Instant, Instant)>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Tolerated,
+    HeldUp { since: Instant, had_log_at: Instant },
+    Swollen,
+}
+
+impl Stage {
+    /// Returns the stage of a volume that is beyond what is tolerated.
+    fn later(self, now: Instant, has_log: bool) -> Self {
+        match self {
+            Self::Tolerated => Self::HeldUp { since: now, had_log_at: now },
+            Self::HeldUp { since, had_log_at }
+                if now - had_log_at < TIMEOUT && now - since < TIMEOUT_WHILE_RECOVERING =>
+            {
+                Self::HeldUp { since, had_log_at: if has_log { now } else { had_log_at } }
+            }
+            Self::HeldUp { .. } | Self::Swollen => Self::Swollen,
+        }
+    }
 }
 
 impl Swelling {
@@ -45,7 +67,7 @@ impl SpaceAccounts {
             let new = || Swelling {
                 stored_slots: head.live_slots(),
                 saved_slots: head.saved_slots(),
-                held_up: None,
+                stage: Stage::Tolerated,
             };
             let known = earlier.remove(&id).filter(|_| !level.is_open());
             let Some(mut swelling) = known.or_else(|| Some(new()).filter(|it| it.saved_slots > 0)) else {
@@ -54,27 +76,26 @@ impl SpaceAccounts {
             let must_wait = level.is_down_to_promises
                 && swelling.is_beyond_tolerance(head)
                 && !head.has_reserved_all_it_stores();
-            let (since, had_log_at) = swelling.held_up.unwrap_or((now, now));
-            swelling.held_up =
-                must_wait.then_some((since, if head.kept.sealed_log_slots() > 0 { now } else { had_log_at }));
+            let has_log = head.kept.sealed_log_slots() > 0;
+            swelling.stage = if must_wait { swelling.stage.later(now, has_log) } else { Stage::Tolerated };
             self.swellings.0.insert(id, swelling);
         }
     }
 
     /// Whether the volume gets no extent for writes.
     pub fn is_held_up_by_swelling(&self, id: VolumeId) -> bool {
-        self.swellings.0.get(&id).is_some_and(|it| it.held_up.is_some())
+        self.swellings.0.get(&id).is_some_and(|it| matches!(it.stage, Stage::HeldUp { .. }))
     }
 
-    /// Whether its clients are to be refused.
-    pub fn has_swollen_for_good(&self, now: Instant, id: VolumeId) -> bool {
-        let held_up = self.swellings.0.get(&id).and_then(|it| it.held_up);
-        held_up.is_some_and(|(since, had_log_at)| {
-            now - had_log_at >= TIMEOUT || now - since >= TIMEOUT_WHILE_RECOVERING
-        })
+    /// Returns what tells its owner to weigh overwrites.
+    pub fn mark_if_swollen(&self, id: VolumeId) -> Added<11, ()> {
+        match self.swellings.0.get(&id).map(|it| it.stage) {
+            Some(Stage::Swollen) => Added::if_switched_on(self.settings.cluster_version, ()),
+            _ => Added::default(),
+        }
     }
 
-    pub fn swollen_volumes(&self, now: Instant) -> impl Iterator<Item = VolumeId> {
-        self.swellings.0.keys().copied().filter(move |&id| self.has_swollen_for_good(now, id))
+    pub fn swollen_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.swellings.0.iter().filter(|(_, it)| it.stage == Stage::Swollen).map(|(&id, _)| id)
     }
 }

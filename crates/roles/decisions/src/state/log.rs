@@ -69,11 +69,7 @@ impl ControllerState {
             tracing::debug!(?open, level = ?self.space.level(policy.copies()), "no room for an extent");
             // Its wait says nothing about the cell.
             if open.purpose == Purpose::Writes && self.space.is_held_up_by_swelling(id.volume) {
-                let space = self.space.summary();
-                return Ok(match self.space.has_swollen_for_good(self.cx.now, id.volume) {
-                    true => Opened::Nowhere { gate: Gate::ALWAYS, space },
-                    false => Opened::Wait { space },
-                });
+                return Ok(Opened::Wait { space: self.space.summary() });
             }
             if self.space.note_waiting(self.cx.now, policy) {
                 self.dispatch();
@@ -107,6 +103,7 @@ impl ControllerState {
             space: self.space.summary(),
             garbage_weight: self.space.garbage_weight(&self.volumes[volume]),
             is_backed_up: Added::default(),
+            is_swollen: self.space.mark_if_swollen(volume),
             metadata_version: self.cx.metadata_version,
         }
     }

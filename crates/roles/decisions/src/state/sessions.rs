@@ -289,6 +289,7 @@ impl ControllerState {
                 self.cell.cluster_version(),
                 self.space.garbage_weight(&self.volumes[id]),
             ),
+            is_swollen: self.space.mark_if_swollen(id),
             key,
         }
     }

@@ -102,10 +102,11 @@ impl Extents {
         let opened = opened.map_err(|_| OpenError::Closed)?;
         self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
         match opened {
-            Opened::Extent { extent, grade, space, garbage_weight, metadata_version, .. } => {
+            Opened::Extent { extent, grade, space, garbage_weight, is_swollen, metadata_version, .. } => {
                 // A store that has forgotten this extent must not give out the next.
                 cell.observe_version(metadata_version, seen);
                 self.garbage_weight.set(garbage_weight);
+                self.is_swollen.set(is_swollen.get().is_some());
                 cell.set_space(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
                     if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());

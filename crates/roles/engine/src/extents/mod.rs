@@ -67,6 +67,7 @@ pub struct Extents {
     garbage: Cell<Garbage>,
     /// The volume's factor on the cell's garbage allowance, which comes with each new extent.
     garbage_weight: Cell<f32>,
+    is_swollen: Cell<bool>,
     /// Gives the most slots that the next checkpoint can take, after so many more records.
     pub checkpoint_size: OnceCell<Box<dyn Fn(u32) -> u32>>,
 }
@@ -136,6 +137,7 @@ impl Extents {
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
             garbage_weight: Cell::new(grant.garbage_weight.get().copied().unwrap_or(1.0)),
+            is_swollen: Cell::new(grant.is_swollen.get().is_some()),
             checkpoint_size: OnceCell::new(),
             ownership,
             next: Cell::new(grant.next_extent.max(ExtentNumber(1))),
@@ -196,6 +198,11 @@ impl Extents {
 
     pub fn garbage_weight(&self) -> f32 {
         self.garbage_weight.get()
+    }
+
+    /// Whether the cell is full, and has found that the volume's data has come to compress worse.
+    pub fn is_swollen(&self) -> bool {
+        self.is_swollen.get()
     }
 
     pub fn last_opening_was_refused(&self) -> bool {

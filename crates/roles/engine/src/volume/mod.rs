@@ -24,6 +24,7 @@ mod stats;
 mod survey;
 mod tasks;
 mod unaligned;
+mod weighing;
 mod write;
 mod write_group;
 mod write_serializer;

@@ -1,7 +1,7 @@
 //! Carries out writes, zeroings and trims. It turns bytes into records, and enters acknowledged records in the map.
 //!
 //! A write waits for no read, of data or of the map, with two exceptions. It waits if too many blocks or fragments
-//! are pending. And when the cell is short of room, it reads its leaves to find out whether it is an overwrite.
+//! are pending. And when the cell is short of room, it reads what it takes to find out whether it is an overwrite.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -100,8 +100,8 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         match self.need_of(&blocks) {
-            Some(need) => Ok(self.append(blocks, slots, need, caller).await?),
-            None => Box::pin(self.append_without_leaves(blocks, slots, caller)).await,
+            Some(need) if !self.extents.is_swollen() => Ok(self.append(blocks, slots, need, caller).await?),
+            _ => Box::pin(self.append_once_need_is_known(blocks, slots, caller)).await,
         }
     }
 
@@ -122,10 +122,10 @@ impl Volume {
             && self.map.borrow().partial().own_origin_of(range, |extent| self.extents.keeps(extent)).is_some()
     }
 
-    /// Appends blocks whose leaves are not in memory. While the cell has room for anything, it does not matter
+    /// Appends blocks whose leaves are not in memory, or that must be [weighed](super::weighing). While the cell has room for anything, it does not matter
     /// whether the blocks are new. Otherwise, or if the cell fills up before they are logged, their leaves are read
     /// to find out, since overwrites are not to be refused.
-    async fn append_without_leaves(
+    async fn append_once_need_is_known(
         &self,
         mut blocks: Range<u64>,
         mut slots: Bytes,
@@ -141,7 +141,12 @@ impl Volume {
             }
         }
         let _pin = self.map.pin(&blocks).await?;
-        let need = self.need_of(&blocks).expect("the leaves are pinned");
+        let need = match self.need_of(&blocks).expect("the leaves are pinned") {
+            Need::Overwrite if self.extents.is_swollen() => {
+                self.weigh(&blocks, slots.clone(), &**caller).await?
+            }
+            need => need,
+        };
         Ok(self.append(blocks, slots, need, caller).await?)
     }
 

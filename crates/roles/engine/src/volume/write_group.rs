@@ -104,7 +104,7 @@ impl Volume {
                 writes.iter().map(|write| self.locks.enqueue(write.blocks.clone(), false)).collect();
             let mut needs = writes.iter().map(|write| self.need_of(&write.blocks));
             let need = needs.next().flatten().filter(|&first| needs.all(|need| need == Some(first)));
-            match need.filter(|_| locks.iter().all(|lock| lock.is_granted())) {
+            match need.filter(|_| !self.extents.is_swollen() && locks.iter().all(|lock| lock.is_granted())) {
                 Some(need) => {
                     let heat_of = |write: &Write| {
                         let blocks = write.blocks.clone();

@@ -132,7 +132,7 @@ codes! {
         WritesWereRefused = "writes_were_refused",
         /// The cell has less room than it has reserved for volumes, as after a loss.
         ReservationsUnmet = "reservations_unmet",
-        /// A full cell refuses the writes of a volume whose data has come to compress worse.
+        /// A volume has come to compress worse in a full cell, which refuses its overwrites that take more room.
         CompressesWorse = "compresses_worse",
         /// At the pace at which its data has been growing, the cell will be full within six weeks.
         FillingUp = "filling_up",

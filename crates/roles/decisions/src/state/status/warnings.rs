@@ -43,13 +43,13 @@ impl ControllerState {
         self.warn_of_room(&mut warnings);
         warnings.extend(self.refused_writes_warning());
         warnings.extend(self.space.reservations_warning(&self.volumes));
-        let swollen = self.space.swollen_volumes(self.cx.now).filter_map(|id| self.volumes.get(id));
+        let swollen = self.space.swollen_volumes().filter_map(|id| self.volumes.get(id));
         let swollen = list(swollen.map(|it| it.record.info.name.as_str()));
         if !swollen.is_empty() {
             let warning = warning!(
                 CompressesWorse,
-                "The cell is full, and the data of {swollen} compresses worse than it did, so its writes are refused. Trim or \
-                 delete something, or add a node."
+                "The cell is full, and the data of {swollen} compresses worse than it did, so overwrites that would take \
+                 more room are refused. Trim or delete something, or add a node."
             );
             warnings.push(warning.volumes(swollen.iter()));
         }

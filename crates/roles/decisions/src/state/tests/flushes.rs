@@ -141,7 +141,7 @@ fn new_blocks_wait_for_the_flushes_that_will_make_room_so_a_cell_fills_as_stripe
 }
 
 #[test]
-fn a_full_cell_refuses_only_the_volume_that_compresses_worse_and_has_no_reservation() {
+fn a_full_cell_finds_swollen_only_the_volume_that_compresses_worse_and_has_no_reservation() {
     for is_reserved in [false, true] {
         let mut rig = Rig::new(&[1024; 5]);
         let (session, other) = rig.attach(copies(2));
@@ -183,7 +183,8 @@ fn a_full_cell_refuses_only_the_volume_that_compresses_worse_and_has_no_reservat
         assert_eq!(is_refused, !is_reserved);
         rig.run(4.0);
         let call = rig.open_call(image, Purpose::Writes);
-        assert_eq!(matches!(rig.cell.open(call), Ok(Opened::Nowhere { .. })), is_refused);
+        let Ok(Opened::Extent { is_swollen, .. }) = rig.cell.open(call) else { panic!("no extent") };
+        assert_eq!(is_swollen.get().is_some(), is_refused);
         assert_eq!(rig.cell.status().warns(WarningCode::CompressesWorse), is_refused);
         assert!(has_room(&mut rig, other).is_some() && rig.cell.space.deficit_bytes() == 0);
     }

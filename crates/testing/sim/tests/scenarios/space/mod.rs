@@ -13,4 +13,5 @@ mod promised_room;
 mod reservations;
 mod runs;
 mod shared_fragments;
+mod swelling;
 mod unusable_room;
