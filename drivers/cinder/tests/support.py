@@ -34,7 +34,8 @@ stand_ins.TYPES |= {
     "cheap": ({"weir:copies": "2"}, {"consumer": "back-end", "specs": {"total_iops_sec": "500"}}),
     "mistyped": ({"weir:copys": "2"}, None),
     "wordy": ({"weir:copies": "two"}, None),
-    "archive": ({"weir:flash": "never"}, None),
+    "archive": ({"weir:flash": "never", "weir:compress": "off"}, None),
+    "unsure": ({"weir:compress": "maybe"}, None),
     "eager": ({"weir:flash": "often"}, None),
 }
 

@@ -150,6 +150,14 @@ class DriverTest(DriverCase):
         self.assertTrue(self.driver.retype(None, volume, {"id": "plain"}, None, BACK_END))
         self.assertEqual(weir("volume", "show", volume.name)["flash"], "auto")
 
+    def test_a_type_turns_compression_off_and_a_retype_turns_it_on_again(self) -> None:
+        volume = self.create("archive")
+        self.assertFalse(weir("volume", "show", volume.name)["compress"])
+        self.assertTrue(self.driver.retype(None, volume, {"id": "plain"}, None, BACK_END))
+        self.assertTrue(weir("volume", "show", volume.name)["compress"])
+        with self.assertRaisesRegex(VolumeBackendAPIException, "on or off"):
+            self.create("unsure")
+
     def test_free_space_is_that_of_the_policy_and_a_new_volume_counts_as_provisioned(self) -> None:
         self.create()
         before, after = self.driver._stats, start_driver()._stats

@@ -29,6 +29,14 @@ class PoolTest(DriverCase):
         pools = {it["pool_name"]: figures(it) for it in self.driver._stats["pools"]}
         self.assertEqual(pools, {"weir": (1, 100, 500), "weir-cell-0": (1, 100, 500), "weir-cell-1": (90, 100, 20)})
 
+    def test_a_pool_says_what_compression_saves_in_its_cell(self) -> None:
+        saving = space(1, 99, 500) | {"saved_bytes": 7 * GIB}
+        cells = [{"cell": nth, "space": it} for nth, it in enumerate([saving, space(90, 10, 20)])]
+        with intercepted(lambda *_: CAPACITY | {"cells": cells}):
+            self.driver._update_volume_stats()
+        saved = {it["pool_name"]: it["compression_saved_gb"] for it in self.driver._stats["pools"]}
+        self.assertEqual(saved, {"weir": 7, "weir-cell-0": 7, "weir-cell-1": 0})
+
     def test_a_volume_is_in_the_cell_of_its_pool_or_nowhere(self) -> None:
         volume, here, absent = new_volume(), "node@weir#weir-cell-0", "node@weir#weir-cell-1"
         volume.host = absent

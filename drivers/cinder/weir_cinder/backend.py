@@ -95,6 +95,8 @@ def _apply(volume: Volume, settings: Settings) -> None:
     def step() -> None:
         if volume.seen.get("flash", "auto") != settings.flash:
             volume.set("flash", {"flash": settings.flash})
+        if volume.seen.get("compress", True) != settings.compress:
+            volume.set("compression", {"compress": settings.compress})
         if (volume.seen["copies"], volume.seen["stripe"] or "none") != (settings.copies, stripe):
             volume.set("policy", {"copies": settings.copies, "stripe": stripe})
         if any(volume.seen["caps"][key] != cap for key, cap in caps.items()):

@@ -140,6 +140,7 @@ class WeirDriver(driver.VolumeDriver):
             "max_over_subscription_ratio": options.safe_get("max_over_subscription_ratio"),
             "thin_provisioning_support": True,
             "thick_provisioning_support": False,
+            "compression": True,
             "multiattach": True,
             "online_extend_support": True,
             "QoS_support": True,

@@ -37,6 +37,8 @@ def _room(space: Json, copies: int) -> Json:
         "free_capacity_gb": round(policy["free_bytes"] / GIB, 2),
         "total_capacity_gb": round((policy["free_bytes"] + policy["used_bytes"]) / GIB, 2),
         "provisioned_capacity_gb": round(space["provisioned_bytes"] / GIB, 2),
+        # An API server of 0.3 knows no compression.
+        "compression_saved_gb": round(space.get("saved_bytes", 0) / GIB, 2),
         "total_volumes": space["volumes"],
     }
 

@@ -125,6 +125,21 @@ subtest 'a storage gives its disks a class of flash' => sub {
     $plugin->free_image('weir', $always, $allocate->(1024));
 };
 
+subtest 'a storage can have its disks left uncompressed, and a disk says what compression saves' => sub {
+    my $disk = $plugin->alloc_image('weir', { %$scfg, 'weir-compress' => 0 }, 91, 'raw', undef, 1024);
+    my $call = \&PVE::Storage::Custom::Weir::Api::call;
+    no warnings 'redefine';
+    local *PVE::Storage::Custom::Weir::Api::call = sub(@request) {
+        my $page = $call->(@request);
+        is_deeply([map { !!$_->{compress} } $page->{items}->@*], [!!0]);
+        $_->{saved_bytes} = 3 * MIB for $page->{items}->@*;
+        return $page;
+    };
+    is($plugin->list_images('weir', $scfg, 91)->[0]{notes}, 'compression saves 3.0 MiB');
+    *PVE::Storage::Custom::Weir::Api::call = $call;
+    $plugin->free_image('weir', $scfg, $disk);
+};
+
 subtest 'disks are allocated, listed, grown and freed' => sub {
     is_deeply([allocate(100), allocate(100), allocate(1001)], [qw(vm-100-disk-0 vm-100-disk-1 vm-1001-disk-0)]);
     is_deeply(disks(100), [qw(weir:vm-100-disk-0 weir:vm-100-disk-1)]);

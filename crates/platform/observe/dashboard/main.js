@@ -105,6 +105,13 @@ function showSnapshots({ snapshots }) {
   say("snapshots-note", `${size(snapshots.frees_raw_bytes)} of it is held by one snapshot alone.${deleted}`);
 }
 
+function showCompression({ compression }) {
+  byId("compression").hidden = !compression?.saved_bytes;
+  if (!compression) return;
+  say("compression-figure", size(compression.saved_bytes));
+  say("compression-words", `saved of ${size(compression.plain_bytes)}`);
+}
+
 function showBackups({ backups }) {
   byId("backups").hidden = !backups || backups.schedules + backups.shipments + backups.movers === 0;
   if (!backups) return;
@@ -154,7 +161,7 @@ async function follow(file, show, fail) {
 
 function showStatus(status) {
   latest = status;
-  [showSummary, showRepair, showLoad, showSnapshots, showBackups, showMirrors, showMoves, showWater].forEach((show) => show(latest));
+  [showSummary, showRepair, showLoad, showSnapshots, showCompression, showBackups, showMirrors, showMoves, showWater].forEach((show) => show(latest));
   document.body.className = "";
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use weir_commands::admin::{GetProvisioned, GetStatus, Provisioned};
+use weir_commands::volumes::Compression;
 use weir_core::compat::Gate;
 use weir_core::{CellId, Policy};
 
@@ -15,6 +16,7 @@ const GRACE: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct CellCapacity {
     pub provisioned: Provisioned,
+    pub compression: Compression,
     /// There is one for each number of copies, with its usual stripe.
     pub free: Vec<Free>,
 }
@@ -44,7 +46,8 @@ impl Client {
                 Free { policy, bytes, once_striped_bytes, used_bytes: raw_bytes / u64::from(policy.copies()) }
             };
             let free = Policy::COPIES.into_iter().flat_map(Policy::with_usual_stripe).map(free).collect();
-            Ok(CellCapacity { provisioned: provisioned?, free })
+            let compression = status.compression.get().copied().unwrap_or_default();
+            Ok(CellCapacity { provisioned: provisioned?, compression, free })
         };
         Ok((0..=u16::MAX).map(CellId).zip(self.ask_each_briefly(GRACE, ask).await?).collect())
     }

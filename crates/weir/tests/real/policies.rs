@@ -49,6 +49,17 @@ fn compression_is_on_by_default_and_a_clone_takes_the_setting_of_its_source() {
 }
 
 #[test]
+fn a_plan_says_what_compression_saves() {
+    let cluster = Cluster::start(&spec("encode_after = \"1s\"", &[64; 4]));
+    cluster.run("volume create text --size 4MiB");
+    cluster.attach("g0", "text", async |client| client.write(0, vec![b'a'; 4 << 20].into()).await).unwrap();
+    crate::support::eventually("a flush", || {
+        cluster.json("plan")["compression"]["saved_bytes"].as_u64() > Some(3 << 20)
+    });
+    assert!(cluster.run("plan").contains("times as much fits"));
+}
+
+#[test]
 fn a_class_of_flash_is_given_at_creation_or_later_and_only_never_is_handed_down_to_clones() {
     let cluster = Cluster::start(&spec("", &[128; 4]));
     let class_of =

@@ -4,6 +4,8 @@ use std::process::Command;
 
 use weir_commands::health_report::{HealthReport, RoleMetrics};
 use weir_commands::status::Status;
+use weir_commands::volumes::Compression;
+use weir_core::compat::{Added, Gate};
 use weir_wire::types::NodeState;
 use weir_wire::{Warning, WarningCode};
 
@@ -71,6 +73,13 @@ fn names_and_warnings_are_text_and_never_markup() {
     let page = browse(active(&status));
     assert_says(&page, &["Degraded", "&lt;img src=x onerror=alert(1)&gt;"]);
     assert!(!page.contains("<img"), "{page}");
+}
+
+#[test]
+fn what_compression_saves_is_shown() {
+    let compression = Added::new(Gate::early(), Compression { plain_bytes: 5 << 40, saved_bytes: 2 << 40 });
+    let page = browse(active(&Status { compression, ..status(8) }));
+    assert_says(&page, &["<section id=\"compression\" class=\"card\">", "saved of 5"]);
 }
 
 #[test]

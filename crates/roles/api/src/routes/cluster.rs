@@ -32,14 +32,17 @@ pub struct Space {
     provisioned_bytes: u64,
     /// What the volumes hold, besides what they share with snapshots.
     stored_bytes: u64,
+    /// What compression saves of all that volumes and snapshots keep, before redundancy.
+    saved_bytes: u64,
     policies: Vec<Room>,
 }
 
 impl Space {
-    fn plus(mut self, CellCapacity { provisioned, free }: &CellCapacity) -> Self {
+    fn plus(mut self, CellCapacity { provisioned, compression, free }: &CellCapacity) -> Self {
         self.volumes += provisioned.volumes;
         self.provisioned_bytes = self.provisioned_bytes.saturating_add(provisioned.size_bytes);
         self.stored_bytes += provisioned.stored_bytes;
+        self.saved_bytes += compression.saved_bytes;
         for (nth, free) in free.iter().enumerate() {
             if nth == self.policies.len() {
                 let (copies, stripe) = (free.policy.copies(), free.policy.stripe().map(|it| it.to_string()));

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use weir_admin::Client;
 use weir_commands::status::NodeReport;
+use weir_commands::volumes::Compression;
 use weir_core::compat::Gate;
 use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme};
@@ -19,6 +20,7 @@ pub struct Contents {
     extents: Vec<(Nodes, u64)>,
     /// Whether the cell has sorted runs, whose indexes take room.
     has_runs: bool,
+    pub compression: Option<Compression>,
 }
 
 pub(super) async fn read(client: &Client, cell: Option<usize>) -> Result<(Vec<Node>, Contents)> {
@@ -27,13 +29,14 @@ pub(super) async fn read(client: &Client, cell: Option<usize>) -> Result<(Vec<No
     let cell = chosen.with_context(|| format!("which cell? Give --cell, from 0 to {}", cells.len() - 1))?;
     // The extents are listed first, so that the nodes include any that has joined meanwhile.
     let (extents, status) = (cell.list_extents().await?, cell.status().await?);
+    let compression = status.compression.get().copied();
     let (reports, has_runs) = (status.nodes, Gate::<11>::open(status.upgrade.cluster_version).is_ok());
 
     let positions: BTreeMap<&String, NodeId> =
         reports.iter().map(|node| &node.name).zip((0..).map(NodeId)).collect();
     let homes = |names: &[String]| names.iter().filter_map(|name| positions.get(name).copied()).collect();
     let extents = extents.iter().map(|extent| (homes(&extent.nodes), extent.piece_bytes)).collect();
-    Ok((reports.iter().map(describe).collect(), Contents { extents, has_runs }))
+    Ok((reports.iter().map(describe).collect(), Contents { extents, has_runs, compression }))
 }
 
 fn describe(node: &NodeReport) -> Node {

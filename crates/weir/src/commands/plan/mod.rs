@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use weir_admin::Client;
+use weir_commands::volumes::Compression;
 use weir_core::size::{Size, usual_spindles};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_core::{Policy, Scheme};
@@ -56,6 +57,9 @@ struct Report {
     /// The forecast after applying `--add` and `--retire`.
     #[serde(skip_serializing_if = "Option::is_none")]
     after: Option<Forecast>,
+    /// What it saves in a live cluster. No other figure counts on it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    compression: Option<Compression>,
 }
 
 #[derive(Serialize)]
@@ -89,7 +93,8 @@ impl Args {
                 refused_because: refused_because.flatten(),
             }
         };
-        let mut report = Report { now: forecast(&nodes, &[]), after: None };
+        let compression = contents.as_ref().and_then(|held| held.compression);
+        let mut report = Report { now: forecast(&nodes, &[]), after: None, compression };
         if !self.add.is_empty() || !self.retire.is_empty() {
             let retired = choose(&nodes, &self.retire)?;
             report.after = Some(forecast(&with_added(nodes, &self.add, "new")?, &retired));

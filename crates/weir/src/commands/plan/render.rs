@@ -2,14 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use weir_core::size::{GIB, MIB};
+use weir_commands::volumes::Compression;
+use weir_core::size::{GIB, MIB, Size};
 use weir_placement::Plan;
 
 use super::{Forecast, Report};
 use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, Table, paint};
 
-pub(super) fn render(Report { now, after }: &Report) -> String {
+pub(super) fn render(report: &Report) -> String {
+    forecasts(report) + &report.compression.filter(|it| it.saved_bytes > 0).map(savings).unwrap_or_default()
+}
+
+fn savings(Compression { plain_bytes, saved_bytes }: Compression) -> String {
+    let factor = plain_bytes as f64 / plain_bytes.saturating_sub(saved_bytes).max(1) as f64;
+    format!(
+        "Compression saves {} of {}. These figures do not count on it: of such data, {factor:.1} times as much fits.\n",
+        Size(saved_bytes),
+        Size(plain_bytes)
+    )
+}
+
+fn forecasts(Report { now, after, .. }: &Report) -> String {
     let raw_bytes = after.as_ref().map_or(0, |after| after.plan.raw_bytes).max(now.plan.raw_bytes);
     let unit = Unit::for_raw(raw_bytes);
     let Some(after) = after else { return forecast(now, unit) };

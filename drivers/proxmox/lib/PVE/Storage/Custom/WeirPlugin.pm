@@ -58,6 +58,11 @@ sub properties(@) {
             maximum => 3,
             default => 3,
         },
+        'weir-compress' => {
+            description => "Whether the data of new disks is compressed as it goes cold.",
+            type => 'boolean',
+            default => 1,
+        },
         'weir-flash' => {
             description => "Whether all of each new disk is kept on flash, only what is read most, or nothing.",
             type => 'string',
@@ -68,7 +73,8 @@ sub properties(@) {
 }
 
 sub options(@) {
-    my @optional = qw(weir-credentials weir-gateways weir-copies weir-flash nodes disable content shared bwlimit);
+    my @optional = qw(weir-credentials weir-gateways weir-copies weir-compress weir-flash
+        nodes disable content shared bwlimit);
     return { 'weir-api' => {}, 'weir-tenant' => { fixed => 1 }, map { $_ => { optional => 1 } } @optional };
 }
 
@@ -160,6 +166,8 @@ sub list_images($class, $storeid, $scfg, $vmid = undef, $vollist = undef, @) {
             next if $vollist ? !any { $_ eq $volid } @$vollist : defined($vmid) && $vmid ne $owner;
             my ($size, $used) = map { /^(\d+)\z/a ? $1 + 0 : 0 } $volume->@{qw(size_bytes stored_bytes)};
             push @images, { volid => $volid, vmid => $owner, format => 'raw', size => $size, used => $used };
+            $images[-1]{notes} = sprintf('compression saves %.1f MiB', $volume->{saved_bytes} / 2**20)
+                if $volume->{saved_bytes};
         }
         $after = defined($page->{next}) ? plain($page->{next}) : undef;
     }
@@ -171,10 +179,10 @@ sub volume_size_info($class, $scfg, $storeid, $volname, @) {
     return wantarray ? ($size, 'raw', $used, undef) : $size;
 }
 
-# An API server of 0.3 knows no classes, so the usual one is left out.
-sub flash_of($scfg) {
-    my $class = $scfg->{'weir-flash'} // 'auto';
-    return $class eq 'auto' ? () : (flash => $class);
+# An API server of 0.3 knows neither classes nor compression, so the usual settings are left out.
+sub unusual_settings($scfg) {
+    my ($class, $compresses) = ($scfg->{'weir-flash'} // 'auto', $scfg->{'weir-compress'} // 1);
+    return ($class eq 'auto' ? () : (flash => $class), $compresses ? () : (compress => \0));
 }
 
 sub alloc_image($class, $storeid, $scfg, $vmid, $format, $name, $size_kib, @) {
@@ -182,7 +190,7 @@ sub alloc_image($class, $storeid, $scfg, $vmid, $format, $name, $size_kib, @) {
     die "the name '$name' must begin with 'vm-$vmid-'\n" if $name && $name !~ /^vm-$vmid-/;
     my $copies = 0 + ($scfg->{'weir-copies'} // 3);
     $name ||= $class->find_free_diskname($storeid, $scfg, $vmid, $format);
-    return create($scfg, $name, size_bytes => $size_kib * 1024, copies => $copies, flash_of($scfg));
+    return create($scfg, $name, size_bytes => $size_kib * 1024, copies => $copies, unusual_settings($scfg));
 }
 
 # A clone does not depend on its source, so its name need not say what that was.
