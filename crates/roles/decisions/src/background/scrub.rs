@@ -283,7 +283,7 @@ impl Scrubbing {
     pub fn note_scrubbed(
         &mut self,
         now: Instant,
-        nodes: &Membership,
+        (nodes, space): (&Membership, &SpaceAccounts),
         id: NodeId,
         pass: Option<u64>,
         outcome: Option<&Scrubbed>,
@@ -292,7 +292,9 @@ impl Scrubbing {
         if pass.is_none() {
             let cursor = self.background_cursors.entry(id).or_default();
             let read_bytes = outcome.map_or(0, |scrubbed| scrubbed.read_bytes).max(BACKGROUND_STEP_BYTES);
-            cursor.not_before = now + background_pause(read_bytes, nodes[id].record.profile.usable_bytes);
+            let node_bytes =
+                bytes_to_cover(space.map().used_bytes(id), nodes[id].record.profile.usable_bytes);
+            cursor.not_before = now + background_pause(read_bytes, node_bytes);
             cursor.after = outcome.map_or(cursor.after, |scrubbed| scrubbed.resume_after);
             cursor.under_way = false;
         } else if let Some(current) = self.pass.as_mut().filter(|current| Some(current.number) == pass)
@@ -436,7 +438,24 @@ impl Scrubbing {
     }
 }
 
-/// Returns the pause after reading `read_bytes`, at the pace that covers a full node in one period.
+/// Returns what a node's scrub covers in one period. It allows for growth, and keeps the pauses of an empty node short.
+fn bytes_to_cover(used_bytes: u64, usable_bytes: u64) -> u64 {
+    used_bytes.saturating_mul(2).clamp(usable_bytes / 16, usable_bytes)
+}
+
+/// Returns the pause after reading `read_bytes`, at the pace that covers `node_bytes` in one period.
 fn background_pause(read_bytes: u64, node_bytes: u64) -> Duration {
     BACKGROUND_PERIOD.mul_f64((read_bytes as f64 / node_bytes.max(1) as f64).min(1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_scrubbed_at_least_once_in_a_period_and_a_nearly_empty_one_far_more_slowly_than_a_full_one() {
+        let time_for = |used_bytes| background_pause(used_bytes, bytes_to_cover(used_bytes, 1600));
+        assert!((1..=1600).all(|used_bytes| time_for(used_bytes) <= BACKGROUND_PERIOD));
+        assert_eq!(time_for(1), 16 * background_pause(1, 1600));
+    }
 }

@@ -114,7 +114,7 @@ impl ControllerState {
     pub fn scrubbed(&mut self, id: NodeId, pass: Option<u64>, mut outcome: Option<Scrubbed>) {
         outcome.iter_mut().for_each(|it| it.damaged.retain(|&piece| !self.jobs.salvages.keeps(piece)));
         self.jobs.salvages.rereading.note_scrub(self.cx.now, pass);
-        self.scrubbing.note_scrubbed(self.cx.now, &self.nodes, id, pass, outcome.as_ref());
+        self.scrubbing.note_scrubbed(self.cx.now, (&self.nodes, &self.space), id, pass, outcome.as_ref());
         for piece in outcome.into_iter().flat_map(|scrubbed| scrubbed.damaged) {
             self.mark_faulty(id, piece, PieceFault::Damaged);
         }
