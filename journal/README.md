@@ -106,6 +106,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 - [boot-storms](boot-storms.md): two hundred clones that read their template about once
 - [changing-policies](changing-policies.md): converting what is stored, shared extents too, and what will fit as stripes
+- [cheaper-merges](cheaper-merges.md): where the main job's room and background bytes go, reading only live slots, and pacing a merge before it holds room
 - [cleaning-at-version-10](cleaning-at-version-10.md): what frees garbage until an upgrade is finished, how a clone is flattened through its log, and what the tests of the conversion found
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [cold-reads](cold-reads.md): how a name is found in a cold extent with one call to a node, and what the first design missed

@@ -106,6 +106,12 @@ impl Outlook<'_> {
         if order.cause == Cause::Garbage { runs::worth(sources, &self.limits()) as f32 } else { f32::MAX }
     }
 
+    /// Returns about how many slots an order will copy.
+    pub fn live_slots_of(&self, order: Order) -> u32 {
+        let sources = self.kept.iter().filter(|it| it.source.rectangle.overlaps(order.rectangle));
+        sources.map(Kept::live_slots).fold(0, u32::saturating_add)
+    }
+
     /// Whether an order has so little to read that it costs mostly seeks and round trips.
     pub fn is_brief(&self, order: Order) -> bool {
         let sources =

@@ -42,6 +42,7 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 /// Measuring goes through all of a volume's extents, so one with very many is measured less often, unless room is
 /// short.
 const BETWEEN_LOOKS_PER_EXTENT: Duration = Duration::from_micros(100);
+const BETWEEN_LOOKS_AT_WRITERS: Duration = Duration::from_millis(50);
 const BETWEEN_LOOKS_AT_REST: Duration = Duration::from_secs(2);
 /// After work that nobody is waiting for, a volume pauses for this many times as long as it took. Volumes that come to
 /// rest together would otherwise take the disks and the gateway from those in use.
@@ -211,6 +212,9 @@ impl Keeper {
 
     /// Carries out a job, and takes the pause that is due after it.
     async fn work(&self, job: Job, (outage, failures): &mut (Outage, u32)) -> Result<(), IoError> {
+        if !job.is_flush() {
+            self.replacer.admit_ahead(job, self.until_writers_wait()).await;
+        }
         let (host, began) = (&self.ownership.host, self.ownership.host.now());
         let outcome = self.carry_out(job).await;
         if job.is_flush() {
@@ -259,6 +263,13 @@ impl Keeper {
         self.accounting.measure();
         host.sleep(pause).await;
         Ok(())
+    }
+
+    async fn until_writers_wait(&self) {
+        while !self.is_under_pressure() && !self.write_pace.is_needed(self.ownership.cell.space().crowding())
+        {
+            self.ownership.host.sleep(BETWEEN_LOOKS_AT_WRITERS).await;
+        }
     }
 
     async fn carry_out(&self, job: Job) -> Result<Gain, Stop> {
@@ -516,6 +527,7 @@ impl Keeper {
                     worker,
                     urgency,
                     worth: outlook.worth_of(order),
+                    live_slots: outlook.live_slots_of(order),
                     is_compaction: is_compaction(&due),
                 }
                 .into(),

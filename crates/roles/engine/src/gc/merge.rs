@@ -11,7 +11,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use weir_core::slot::{self, BLOCK_BYTES};
+use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Geometry, Heat, Scheme};
 use weir_format::extent::{ColdExtent, IndexPage, Key, Name, Place, Subject};
 use weir_format::protection::Revealed;
@@ -25,7 +25,6 @@ use crate::cell::SharedCell;
 use crate::extents::{ColdEntry, Location};
 use crate::fetch::ReadOptions;
 use crate::map::{Liveness, PassedOver};
-use crate::scheduler;
 
 /// Where outputs are small, one pass over the indexes serves as many of them as hold this much.
 const PASS_BYTES: u64 = 256 << 20;
@@ -299,11 +298,8 @@ impl Merge<'_> {
     /// Returns the numbers of the slots that it has read, which may be more than are wanted.
     async fn read(&self, read: Read) -> Result<(Vec<u32>, Revealed), Stop> {
         let (range, Read { source, slots }) = (read.range(), read);
-        let (Replacer { extent_reader, scheduler, .. }, extent) =
-            (self.replacer, self.cursors[source].source.extent);
-        let _permit =
-            scheduler.admit(scheduler::Class::CleaningRead, slots.len() as u32, self.job.urgency).await;
-        self.replacer.keep_to_flood_limit(slot::bytes_of(slots.len() as u32)).await;
+        let (extent_reader, extent) = (&self.replacer.extent_reader, self.cursors[source].source.extent);
+        self.replacer.admit_read(self.job, slots.len() as u32).await;
         let attempt = async || {
             let is_right = |read: &Revealed| {
                 slots.iter().zip(0..).all(|(&slot, nth)| extent.check_tags(slot, &read.only(nth)).is_ok())

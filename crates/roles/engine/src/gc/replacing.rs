@@ -15,7 +15,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::Semaphore;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::MIB;
-use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
+use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{ExtentId, ExtentNumber, Heat, NodeId, Root, Scheme};
 use weir_format::extent::{Key, Name, Packer, Subject};
 use weir_format::runs::{Order, Rectangle, Replacement};
@@ -39,13 +39,15 @@ use crate::floods::Meter;
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
 use crate::read::Reader;
-use crate::scheduler::{Scheduler, Urgency};
+use crate::scheduler::{Class, Scheduler, Urgency};
 
 /// Entries go to the pool this many at a time, and clients' requests go first after each such step.
 pub(super) const ENTRIES_PER_STEP: usize = 512;
 const STEPS_AHEAD: usize = 4;
 /// A whole part would hold up quiet volumes for as long as the network takes to carry it.
 const PIECE_SLOTS_IN_A_FLOOD: u32 = 32;
+/// This is 32 MiB. Longer outputs are found only in cells where their room is no concern.
+const MOST_SLOTS_ADMITTED_AHEAD: u32 = 8192;
 const ATTEMPTS_PER_READ: u32 = 3;
 /// What has been read is kept while room is asked for so often.
 const ATTEMPTS_TO_OPEN: u32 = 10;
@@ -68,6 +70,8 @@ pub struct Replacer {
     pub(super) scheduler: Rc<Scheduler>,
     meter: Rc<Meter>,
     serial: Cell<u64>,
+    /// So many slots may be read for merges without waiting for the scheduler again.
+    admitted_slots: Cell<u32>,
     /// Whether each worker's job has been given an output, or is about to be.
     pub(super) has_begun: [Cell<bool>; Worker::COUNT],
     /// The node that has failed the last output.
@@ -109,7 +113,9 @@ pub(super) struct Job {
     pub urgency: Urgency,
     /// See [`OpenOutput::worth`].
     pub worth: f32,
-    /// It takes [turns](crate::scheduler::Class::Compaction) with those of other volumes.
+    /// About how many it will read.
+    pub live_slots: u32,
+    /// It takes [turns](Class::Compaction) with those of other volumes.
     pub is_compaction: bool,
 }
 
@@ -164,6 +170,7 @@ impl Replacer {
             scheduler,
             meter,
             serial: Cell::new(0),
+            admitted_slots: Cell::new(0),
             has_begun: Default::default(),
             to_avoid: Cell::new(None),
             held: RefCell::default(),
@@ -192,6 +199,25 @@ impl Replacer {
             host.sleep_until(self.meter.take_turn(bytes, host.now())).await;
         }
         self.meter.count_background(bytes);
+    }
+
+    /// Waits until a merge may read its first slots at full speed. An output that waited for them would hold room meanwhile.
+    pub(super) async fn admit_ahead(&self, job: Job, is_hurried: impl Future<Output = ()>) {
+        let slots = job.live_slots.min(MOST_SLOTS_ADMITTED_AHEAD).saturating_sub(self.admitted_slots.get());
+        if slots > 0 {
+            select(pin!(is_hurried), pin!(self.scheduler.admit(Class::CleaningRead, slots, job.urgency)))
+                .await;
+            self.admitted_slots.update(|it| it + slots);
+        }
+    }
+
+    /// Waits until a merge may read so many more slots.
+    pub(super) async fn admit_read(&self, job: Job, slots: u32) {
+        let admitted_slots = self.admitted_slots.replace(self.admitted_slots.get().saturating_sub(slots));
+        if slots > admitted_slots {
+            drop(self.scheduler.admit(Class::CleaningRead, slots - admitted_slots, job.urgency).await);
+        }
+        self.keep_to_flood_limit(slot::bytes_of(slots)).await;
     }
 
     /// Tries a read a few times, and then holds its source.

@@ -1,4 +1,4 @@
-//! Slows flushes and merges while the machine runs out of cores. Nothing here does I/O. `journal/behind-clients.md` has the figures.
+//! Slows flushes and merges while the machine runs out of cores. Nothing here does I/O. `journal/cheaper-merges.md` has the figures.
 //!
 //! Each byte that they move also takes the time of other threads and of nodes, which may share the machine. So the pace follows
 //! the [pressure](weir_host::Platform::core_pressure) on all its cores.
@@ -9,8 +9,11 @@ use weir_host::Instant;
 
 /// This is 20 MB/s for a thread, under the greatest pressure.
 const LONGEST_PER_SLOT: Duration = Duration::from_micros(200);
-/// Others may keep the cores busy for good. So this many slots may always be read for each that clients write.
-const SLOTS_PER_WRITTEN_SLOT: u32 = 2;
+/// Others may keep the cores busy for good. So this many slots may always be read for each that clients write. A full cell
+/// needs two on average, and with no more than that it would fall behind until its writers were slowed.
+const SLOTS_PER_WRITTEN_SLOT: u32 = 3;
+/// Work that stops waiting leaves its booking behind, and those must not pile up.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct BackingOff {
@@ -33,7 +36,7 @@ impl BackingOff {
     /// Returns when so many slots may be read.
     pub fn book(&mut self, now: Instant, slots: u32) -> Instant {
         let start = if self.per_slot.is_zero() { now } else { self.next_start.max(now) };
-        self.next_start = start + self.per_slot * slots;
+        self.next_start = (start + self.per_slot * slots).min(now + LONGEST_WAIT);
         start
     }
 }
@@ -52,6 +55,6 @@ mod tests {
                 let first = pace.book(now, 1000);
                 (pace.book(now, 0) - first).as_micros().div_ceil(10) / 100
             });
-        assert_eq!((millis_for_1000, pace.book(now, 1)), ([200, 100, 50, 200, 0], now));
+        assert_eq!((millis_for_1000, pace.book(now, 1)), ([200, 100, 33, 200, 0], now));
     }
 }
