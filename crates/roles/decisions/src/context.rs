@@ -20,12 +20,6 @@ use crate::{Config, FailureDomain, records};
 
 /// How often the server calls the state machine's `tick`.
 pub const TICK: Duration = Duration::from_millis(100);
-
-/// Returns by what factor a regular pass over so many volumes is made rarer, so that its share of the leader's time stays the same.
-pub fn slowdown_for(volumes: usize) -> u32 {
-    const AT_FULL_PACE: usize = 4096;
-    volumes.div_ceil(AT_FULL_PACE).max(1) as u32
-}
 /// This is the length of a lease as the controller counts it, with the margin.
 pub const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
 /// A longer gap between two events means that this process was not running, and heard nobody.

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -22,13 +22,15 @@ use weir_wire::control::Notification;
 use weir_wire::types::{Extent, NodeLoad};
 
 use super::{Repairs, Resources, Rewrites};
-use crate::context::{Context, slowdown_for};
+use crate::context::Context;
 use crate::extents::{Extents, is_open, slots};
 use crate::membership::Membership;
 use crate::ownership::{Sessions, Volume, Volumes};
 use crate::space::{SpaceAccounts, gain_bytes};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+/// A round takes the next so many versions, which is a few milliseconds of work.
+const VERSIONS_PER_ROUND: usize = 4096;
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A log that adopters make no headway with, as when it has lost slots, is offered ever more seldom.
 const BETWEEN_OFFERS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(600));
@@ -54,6 +56,9 @@ pub struct Flushes {
     pub is_switched_on: bool,
     due: BTreeMap<VolumeId, Due>,
     next_round: Instant,
+    /// What each round of a pass over all versions has last found, and which of them was the latest.
+    rounds: Vec<Round>,
+    latest: usize,
     /// The raw bytes that flushing would free if nothing compressed, for each sealed extent of copies and for each policy.
     gains: FxHashMap<ExtentId, (Policy, u64)>,
     total_gains: BTreeMap<Policy, u64>,
@@ -63,6 +68,26 @@ pub struct Flushes {
     pub awaits_rest: bool,
     /// The simulator has the next round take every extent for rested.
     pub is_hurried: bool,
+}
+
+/// It takes the versions after one, and up to another.
+#[derive(Default)]
+struct Round {
+    after: Option<VolumeId>,
+    up_to: Option<VolumeId>,
+    /// The slots of each log that have not been pressed.
+    waiting: Vec<(u64, Policy)>,
+    old_slots: u64,
+    awaits_rest: bool,
+}
+
+impl Round {
+    fn versions(&self) -> (Bound<VolumeId>, Bound<VolumeId>) {
+        (
+            self.after.map_or(Bound::Unbounded, Bound::Excluded),
+            self.up_to.map_or(Bound::Unbounded, Bound::Included),
+        )
+    }
 }
 
 struct Due {
@@ -147,10 +172,23 @@ impl Flushes {
         now >= self.next_round
     }
 
+    /// Returns the versions that it takes.
+    fn begin_round(&mut self, volumes: &Volumes) -> (Bound<VolumeId>, Bound<VolumeId>) {
+        let after = self.rounds.get(self.latest).and_then(|it| it.up_to);
+        let up_to = volumes.records_after(after).nth(VERSIONS_PER_ROUND - 1).map(|it| it.info.id);
+        self.latest = after.map_or(0, |_| self.latest + 1);
+        if up_to.is_none() || self.latest == self.rounds.len() {
+            self.rounds.resize_with(self.latest + 1, Round::default);
+        }
+        self.rounds[self.latest] = Round { after, up_to, ..Round::default() };
+        self.rounds[self.latest].versions()
+    }
+
+    /// Call this after each round.
     pub fn ask(&mut self, cx: &mut Context, gate: Gate<11>, sessions: &mut Sessions, volumes: &mut Volumes) {
         let now = cx.now;
         let mut offers_left = OFFERS_PER_GATEWAY_AND_ROUND * steady_gateways(now, sessions);
-        for (&volume, due) in &mut self.due {
+        for (&volume, due) in self.due.range_mut(self.rounds[self.latest].versions()) {
             let epoch = volumes[volume].record.epoch;
             if let Some(owner) = volumes.live_owner_of(now, sessions, volume) {
                 if due.told.is_none_or(|(in_epoch, at)| in_epoch != epoch || now - at >= TELL_AGAIN_AFTER) {
@@ -199,6 +237,7 @@ impl Rewrites {
     /// Works out what is due, given the reading of the cell's clock.
     pub fn plan_flushes(&mut self, env: &Resources, repairs: &Repairs, seconds: u32, encrypts: bool) {
         let (now, rest) = (env.cx.now, env.cx.config.encode_after);
+        let versions = self.flushes.begin_round(env.volumes);
         let age = |extent: &Extent| {
             // The clock is read in whole seconds, so a part of the last one may be missing.
             let seconds = seconds.saturating_sub(extent.sealed_at.get().copied().unwrap_or(0));
@@ -214,7 +253,7 @@ impl Rewrites {
                 && !it.record.is_remains()
                 && !it.record.is_in_doubt()
         };
-        let mut logs = Vec::from_iter(env.volumes.iter().filter(has_log).map(|(volume, _)| {
+        let mut logs = Vec::from_iter(env.volumes.within(versions).filter(has_log).map(|(volume, _)| {
             let log =
                 Log { volume, spans: env.versions.tree()[volume].kept_spans().collect(), young: Vec::new() };
             Log {
@@ -227,15 +266,24 @@ impl Rewrites {
 
         let worthwhile_slots = WORTHWHILE_SLOTS.min(env.space.settings().max_extent_slots).into();
         let pressed_from_slots = self.pressed_from_slots(env, &logs, worthwhile_slots);
-        let (mut earlier, is_hurried) = (take(&mut self.flushes.due), take(&mut self.flushes.is_hurried));
-        let converting =
-            earlier.values().filter(|due| is_moving(due.first_old, now) || is_moving(due.clear, now)).count();
+        let flushes = &mut self.flushes;
+        let converting = flushes
+            .due
+            .values()
+            .filter(|due| is_moving(due.first_old, now) || is_moving(due.clear, now))
+            .count();
+        let mut earlier = BTreeMap::from_iter(flushes.due.extract_if(versions, |_, _| true));
         let mut old_turns = steady_gateways(now, env.sessions).saturating_sub(converting);
         let old_slots =
             logs.iter().map(|log| env.volumes[log.volume].kept.sealed_log_slots() - log.young_slots());
-        self.flushes.old_bytes = old_slots.sum::<u64>() * BLOCK_BYTES as u64;
-        self.flushes.next_round = now + BETWEEN_ROUNDS * slowdown_for(logs.len());
-        self.flushes.awaits_rest = logs.iter().filter_map(|log| log.young.first()).any(|it| age(it) < rest);
+        let round = &mut flushes.rounds[flushes.latest];
+        round.old_slots = old_slots.sum();
+        round.awaits_rest = logs.iter().filter_map(|log| log.young.first()).any(|it| age(it) < rest);
+        let is_hurried =
+            if round.up_to.is_none() { take(&mut flushes.is_hurried) } else { flushes.is_hurried };
+        flushes.old_bytes = flushes.rounds.iter().map(|it| it.old_slots).sum::<u64>() * BLOCK_BYTES as u64;
+        flushes.awaits_rest = flushes.rounds.iter().any(|it| it.awaits_rest);
+        flushes.next_round = now + BETWEEN_ROUNDS;
         for log in logs {
             let none = ExtentNumber(0)..ExtentNumber(0);
             let mut due = earlier.remove(&log.volume).unwrap_or(Due {
@@ -255,6 +303,8 @@ impl Rewrites {
             if let Some(newest) = log.young.first().filter(|_| is_pressed) {
                 due.pressed_below = ExtentNumber(newest.number.0 + 1);
             }
+            let waiting = (log.slots_from(due.pressed_below), env.volumes[log.volume].record.info.policy);
+            self.flushes.rounds[self.flushes.latest].waiting.extend(Some(waiting).filter(|it| it.0 > 0));
             // The log of a volume that is being written waits until it is worth an output.
             let volume = &env.volumes[log.volume];
             let is_written = (volume.record.owner.is_some() && volume.kept.open_extents > 0)
@@ -341,7 +391,8 @@ impl Rewrites {
                 self.flushes.due.get(&log.volume).map_or(ExtentNumber(0), |due| due.pressed_below);
             (log.slots_from(pressed_below), env.volumes[log.volume].record.info.policy)
         };
-        let mut waiting = Vec::from_iter(logs.iter().map(waiting));
+        let of_other_rounds = self.flushes.rounds.iter().flat_map(|it| &it.waiting).copied();
+        let mut waiting = Vec::from_iter(logs.iter().map(waiting).chain(of_other_rounds));
         waiting.sort_unstable();
         let first_beyond = |mut budget_bytes: f64, raw_bytes_per_slot: &dyn Fn(Policy) -> f64| {
             let is_beyond = |&&(slots, policy): &&(u64, Policy)| {

@@ -92,7 +92,7 @@ pub fn harms_by_version(env: &Resources, repairs: &Repairs) -> BTreeMap<VolumeId
         env.volumes[id].record.holding.has_lost_blocks.get().is_some()
             && can_be_read(env.versions, env.volumes, id)
     };
-    let all = env.versions.tree().iter().map(|(id, _)| id);
+    let all = env.volumes.unusual().map(|(id, _)| id);
     let mut harms = BTreeMap::from_iter(all.filter(has_lost_blocks).map(|id| (id, Vec::new())));
     let mut extents = env.jobs.salvages.harmed_or_in_doubt();
     extents.extend(repairs.critical().iter().take(MAX_CRITICAL_EXTENTS));

@@ -37,8 +37,8 @@ impl Volumes {
             }
         }
         let (id, next_fencing_token) = (call.volume, self.issue_fencing_token(cx));
-        let record =
-            &mut self.all.get_mut(&id).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?.record;
+        self.get(id).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?;
+        let record = &mut self.volume_mut(id).record;
         let name = &record.info.name;
         if record.info.is_snapshot {
             return Err(refusal!(

@@ -71,7 +71,7 @@ impl Volumes {
     }
 
     pub fn doubted(&self) -> impl Iterator<Item = &VolumeRecord> {
-        self.all.values().map(|volume| &volume.record).filter(|record| record.is_in_doubt())
+        self.unusual().map(|(_, volume)| &volume.record).filter(|record| record.is_in_doubt())
     }
 
     pub fn end_doubts(

@@ -1,7 +1,7 @@
 //! The table of volumes and snapshots.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Index};
+use std::ops::{Bound, Index, RangeBounds};
 
 use weir_commands::pages::Window;
 use weir_commands::seen::{Bearer, Seen, check_seen};
@@ -70,6 +70,27 @@ pub struct Volume {
 }
 
 impl Volume {
+    /// Whether it has anything that few volumes have, and that the leader looks for regularly.
+    fn is_unusual(&self) -> bool {
+        let (record, info) = (&self.record, &self.record.info);
+        record.has_new_policy
+            || record.is_in_doubt()
+            || record.holding.has_lost_blocks.get().is_some()
+            || !record.writers.attachments.successors.is_empty()
+            || record.owner.is_some() && (info.is_snapshot || info.is_deleted)
+            || info.flash.get().is_some()
+            || self.refused_host.is_some()
+    }
+
+    pub fn is_listed_head(&self) -> bool {
+        self.record.is_listed && !self.record.info.is_snapshot
+    }
+
+    pub fn is_listed_or_kept_head(&self) -> bool {
+        let record = &self.record;
+        !record.info.is_snapshot && (record.is_listed || record.purged_at.is_some() && !record.is_remains())
+    }
+
     /// Returns an estimate, since the owner reports its garbage late and may still count extents that have shrunk or
     /// gone.
     pub fn live_raw_bytes(&self) -> u64 {
@@ -102,6 +123,9 @@ impl Volume {
 pub struct Volumes {
     /// This has snapshots too, whether or not they are listed.
     pub(super) all: BTreeMap<VolumeId, Volume>,
+    changed: BTreeSet<VolumeId>,
+    /// Those that were [unusual](Volume::is_unusual) when the changes were last forgotten.
+    unusual: BTreeSet<VolumeId>,
     by_name: BTreeMap<String, VolumeId>,
     snapshots_by_name: BTreeMap<String, VolumeId>,
     /// The listed volumes that have been rolled back.
@@ -234,6 +258,7 @@ impl Volumes {
 
     /// Gives a version its name, or takes it away. The caller saves the record.
     pub fn set_listed(&mut self, id: VolumeId, is_listed: bool) {
+        self.changed.insert(id);
         let record = &mut self.all.get_mut(&id).expect("the volume exists").record;
         record.is_listed = is_listed;
         let names = if record.info.is_snapshot { &mut self.snapshots_by_name } else { &mut self.by_name };
@@ -259,8 +284,24 @@ impl Volumes {
         }
     }
 
-    pub fn has_unmeasured_snapshots(&self) -> bool {
-        !self.with_unmeasured_snapshots.is_empty()
+    /// Returns the volumes that may have changed, come or gone since [`Self::forget_changes`].
+    pub fn changed(&self) -> &BTreeSet<VolumeId> {
+        &self.changed
+    }
+
+    pub fn forget_changes(&mut self) {
+        for id in std::mem::take(&mut self.changed) {
+            match self.all.get(&id).is_some_and(Volume::is_unusual) {
+                true => self.unusual.insert(id),
+                false => self.unusual.remove(&id),
+            };
+        }
+    }
+
+    /// Returns the [unusual](Volume::is_unusual) volumes in order, without a look at the others.
+    pub fn unusual(&self) -> impl Iterator<Item = (VolumeId, &Volume)> {
+        let candidates = self.unusual.union(&self.changed).filter_map(|&id| Some((id, self.get(id)?)));
+        candidates.filter(|(_, volume)| volume.is_unusual())
     }
 
     /// Counts volumes and snapshots, whether or not they are listed.
@@ -280,20 +321,12 @@ impl Volumes {
 
     /// Returns the volumes that can be written, in no order of their names.
     pub fn listed_heads(&self) -> impl Iterator<Item = &Volume> {
-        self.all.values().filter(|volume| volume.record.is_listed && !volume.record.info.is_snapshot)
+        self.all.values().filter(|volume| volume.is_listed_head())
     }
 
     /// Returns those, and the deleted ones that can be brought back.
     pub fn listed_or_kept_heads(&self) -> impl Iterator<Item = &Volume> {
-        self.all.values().filter(|Volume { record, .. }| {
-            !record.info.is_snapshot
-                && (record.is_listed || record.purged_at.is_some() && !record.is_remains())
-        })
-    }
-
-    /// Returns the sum of what each volume shares with snapshots.
-    pub fn inherited_bytes(&self) -> u64 {
-        self.listed_heads().map(|volume| volume.record.holding.inherited_bytes).fold(0, u64::saturating_add)
+        self.all.values().filter(|volume| volume.is_listed_or_kept_head())
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -372,12 +405,17 @@ impl Volumes {
         self.all.iter().map(|(&id, volume)| (id, volume))
     }
 
+    pub fn within(&self, ids: impl RangeBounds<VolumeId>) -> impl Iterator<Item = (VolumeId, &Volume)> {
+        self.all.range(ids).map(|(&id, volume)| (id, volume))
+    }
+
     pub fn records_after(&self, after: Option<VolumeId>) -> impl Iterator<Item = &VolumeRecord> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.all.range((start, Bound::Unbounded)).map(|(_, volume)| &volume.record)
     }
 
     pub(super) fn volume_mut(&mut self, id: VolumeId) -> &mut Volume {
+        self.changed.insert(id);
         self.all.get_mut(&id).expect("the volume exists")
     }
     /// Returns the volumes that can be written, in the order of their names.

@@ -13,8 +13,9 @@ use weir_wire::{AdminError, refusal};
 use super::SpaceAccounts;
 use super::level::{Level, Unshared};
 use super::settings::derive_settings;
+use super::sums::Sum;
 use crate::cell_info::CellInfo;
-use crate::context::{Context, slowdown_for};
+use crate::context::Context;
 use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::{Volume, Volumes};
@@ -117,23 +118,19 @@ impl SpaceAccounts {
 
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
         self.watch_garbage(now, volumes, self.has_waiting_writers(now));
-        let has_new_snapshots = volumes.has_unmeasured_snapshots();
         volumes.measure_snapshots();
-        if self.ticks_until_sums > 0 && !has_new_snapshots {
-            self.ticks_until_sums -= 1;
-            return self.read_levels();
-        }
-        self.ticks_until_sums = slowdown_for(volumes.heads()) - 1;
-        self.keep_room_for_shared_trims(volumes);
-        let unshared = Unshared::among(volumes);
-        let written = volumes.listed_heads().filter(|head| head.kept.extents > 0).count();
+        let sums = self.settle_sums(volumes);
+        self.keep_room_for_trims(&sums);
+        let unshared = Unshared { all: sums.get(Sum::Unshared), written: sums.get(Sum::UnsharedAndWritten) };
+        let written = sums.get(Sum::Written) as usize;
         for level in &mut self.levels {
             level.keep_room_for_uncleaned(volumes.heads(), unshared);
             level.keep_entries_for(written, self.map.bytes_per_entry().unwrap_or(0));
         }
-        self.count_promises(volumes);
+        self.keep_room_for_promises(&sums);
         self.read_levels();
         self.watch_swellings(now, volumes);
+        volumes.forget_changes();
     }
 
     /// Reads the free bytes from the space map if it has changed. That takes a search.

@@ -9,7 +9,7 @@ use weir_wire::control::Settings;
 
 use super::SpaceAccounts;
 use super::settings::blank_settings;
-use crate::ownership::{Volume, Volumes};
+use crate::ownership::Volume;
 
 /// Extents shrink as their garbage is freed, and are put together again once two fit in one. The room for overwrites can
 /// bear this share of the data in further indexes.
@@ -34,6 +34,18 @@ fn less_share(bytes: u64, share: f64) -> u64 {
     ((bytes / BLOCK_BYTES as u64) as f64 / (1.0 + share)) as u64 * BLOCK_BYTES as u64
 }
 
+pub(super) fn with_share(bytes: u64, share: f64) -> u64 {
+    bytes.saturating_add((bytes as f64 * share) as u64)
+}
+
+/// Returns the raw bytes that indexes may yet take for a volume's data, which ends in `scheme`.
+pub(super) fn lacking_index_bytes(volume: &Volume, scheme: Scheme, share: f64) -> u64 {
+    let taken_slots = volume.kept.cold_extents * u64::from(Packer::usual_overhead_slots(scheme));
+    let data_slots = volume.live_slots().saturating_sub(taken_slots);
+    let slots = data_slots as f64 * share - taken_slots as f64;
+    (slots * scheme.expansion()) as u64 * SLOT_BYTES as u64
+}
+
 /// Returns how much of some room a cell with such extents would offer for data that ends in `scheme`.
 pub fn planned_less_indexes(max_extent_slots: u32, policy: Policy, scheme: Scheme, bytes: u64) -> u64 {
     let when_full = share_when_full(&blank_settings(max_extent_slots), policy, scheme);
@@ -45,21 +57,8 @@ impl SpaceAccounts {
         if self.has_runs() { share_when_full(&self.settings, policy, scheme) } else { 0.0 }
     }
 
-    fn index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
+    pub(super) fn index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
         kept_share(self.least_index_share(policy, scheme))
-    }
-
-    /// Returns the raw bytes that indexes may yet take for the data that is stored.
-    pub(super) fn index_bytes(&self, volumes: &Volumes, cold_scheme: impl Fn(Policy) -> Scheme) -> u64 {
-        let lacking_bytes = |(_, volume): (_, &Volume)| {
-            let (policy, kept) = (volume.record.info.policy, volume.kept);
-            let scheme = cold_scheme(policy);
-            let taken_slots = kept.cold_extents * u64::from(Packer::usual_overhead_slots(scheme));
-            let data_slots = volume.live_slots().saturating_sub(taken_slots);
-            let slots = data_slots as f64 * self.index_share(policy, scheme) - taken_slots as f64;
-            (slots * scheme.expansion()) as u64 * SLOT_BYTES as u64
-        };
-        volumes.iter().map(lacking_bytes).sum()
     }
 
     /// Returns how much of some room for new data is left once its indexes have had theirs.
@@ -74,11 +73,11 @@ impl SpaceAccounts {
 
     /// Returns the room that some new data takes together with its indexes.
     pub(super) fn with_indexes(&self, copies: u8, bytes: u64) -> u64 {
-        bytes.saturating_add((bytes as f64 * self.index_share_of_copies(copies)) as u64)
+        with_share(bytes, self.index_share_of_copies(copies))
     }
 
     /// New data may never be striped.
-    fn index_share_of_copies(&self, copies: u8) -> f64 {
+    pub(super) fn index_share_of_copies(&self, copies: u8) -> f64 {
         self.index_share(Policy::new(copies, None).expect("each level has a policy"), Scheme::Copies(copies))
     }
 }

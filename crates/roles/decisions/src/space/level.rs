@@ -22,8 +22,6 @@ use weir_host::Instant;
 use weir_placement::{OWN_MAP_BYTES, Reserves, less_block_maps};
 use weir_wire::control::{ENTRIES_TO_OVERWRITE, Open, WriteAdmission};
 
-use crate::ownership::Volumes;
-
 /// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A volume may hold this much garbage that is too little to clean or to report.
@@ -35,19 +33,8 @@ const OVERHEAD_SLOTS: u32 = 32;
 /// The number of volumes that share no blocks with a snapshot.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Unshared {
-    all: u64,
-    written: u64,
-}
-
-impl Unshared {
-    pub fn among(volumes: &Volumes) -> Self {
-        let heads = volumes.listed_or_kept_heads();
-        let unshared = heads.filter(|it| it.record.is_listed && it.record.holding.inherited_bytes == 0);
-        unshared.fold(Self::default(), |sum, it| Self {
-            all: sum.all + 1,
-            written: sum.written + u64::from(it.kept.extents > 0),
-        })
-    }
+    pub all: u64,
+    pub written: u64,
 }
 
 /// The state of the cell for one number of copies. Bytes are those of one copy.

@@ -3,6 +3,7 @@
 //! - `level` says how full the cell is, `admission` which writes it takes, and `reserve` how far each kind of work may draw
 //!   on what is left.
 //! - `promises` adds up the room that volumes have been promised, and `reservations` lets them have theirs.
+//! - `sums` keeps the sums over all volumes.
 //! - `indexes` keeps room for the indexes of cold extents.
 //! - `offers` works out the free space that is reported, and `sharing` whether there is room for a snapshot.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
@@ -39,6 +40,7 @@ mod rewrites;
 mod settings;
 mod shared_trims;
 mod sharing;
+mod sums;
 mod swelling;
 mod turns;
 mod withdrawals;
@@ -60,6 +62,7 @@ pub use piece_ids::PieceIds;
 use refusals::Waits;
 pub use reserve::Limits;
 pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
+pub use sums::Sum;
 use weir_core::compat::ClusterVersion;
 use weir_core::spindle::entries_on_equal_spindles;
 use weir_core::{NodeId, Piece, PieceId, Policy, Scheme, VolumeId};
@@ -119,8 +122,7 @@ pub struct SpaceAccounts {
     reserve_drawn_at: Instant,
     /// The raw bytes that have entered or left the space map since the levels were read from it.
     changed_bytes: u64,
-    /// When the room that is kept for volumes is next added up. A clone, a snapshot or a reservation does not wait for that.
-    ticks_until_sums: u32,
+    parts: sums::Parts,
     is_tight: bool,
     /// Whether the recorders have no room for the records of more data.
     pub is_metadata_full: bool,
@@ -174,7 +176,7 @@ impl SpaceAccounts {
             reserve_grant: None,
             reserve_drawn_at: Instant::default(),
             changed_bytes: 0,
-            ticks_until_sums: 0,
+            parts: Default::default(),
             is_tight: false,
             is_metadata_full: false,
             waiting_until: Instant::default(),

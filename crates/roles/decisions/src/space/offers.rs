@@ -4,7 +4,7 @@ use weir_core::slot::{self, BLOCK_BYTES};
 use weir_core::{NodeId, Policy, Scheme, Stripe};
 use weir_placement::{less_block_maps, less_copied_leaves};
 
-use super::{Backlog, SpaceAccounts};
+use super::{Backlog, SpaceAccounts, Sum};
 use crate::extents::Extents;
 use crate::ownership::Volumes;
 
@@ -34,7 +34,7 @@ impl SpaceAccounts {
         copies: u8,
         suspects: Option<(&[NodeId], &Extents)>,
     ) -> u64 {
-        let shared_bytes = volumes.inherited_bytes();
+        let shared_bytes = self.sums(volumes).get(Sum::InheritedBytes);
         let writable = |copies: u8| {
             let mut level = *self.level(copies);
             level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);

@@ -1,43 +1,33 @@
 //! Adds up the room that volumes have been promised, from their records alone. It raises the [floors](super::level) of
 //! everything else that takes room or capacity.
 
-use weir_core::{NodeId, Policy, Scheme};
-use weir_placement::{NoGain, stripe_gain};
+use weir_core::{NodeId, Policy};
 
 use super::SpaceAccounts;
 use super::level::Level;
+use super::sums::{Sum, Sums};
 use crate::ownership::{Volume, Volumes};
 
 impl SpaceAccounts {
-    /// It looks at every volume, so it is done once a tick and for commands. Writes meanwhile count twice.
+    /// It is done once a tick and for commands. Writes meanwhile count twice.
     pub fn count_promises(&mut self, volumes: &Volumes) {
-        let (mut reserved_bytes, mut flattening_bytes) = (0u64, 0u64);
-        for head in volumes.listed_heads() {
-            let with_indexes = |bytes| self.with_indexes(head.record.info.policy.copies(), bytes);
-            let unused_bytes = with_indexes(head.unused_reserved_bytes());
-            reserved_bytes = reserved_bytes.saturating_add(unused_bytes);
-            flattening_bytes = flattening_bytes
-                .saturating_add(with_indexes(head.flattening_bytes()).saturating_sub(unused_bytes));
-        }
-        let unstriping_bytes = unstriping_bytes(volumes, &self.map.domain_capacities());
-        let index_bytes = self.index_bytes(volumes, |policy| self.cold_scheme(policy));
+        self.keep_room_for_promises(&self.sums(volumes));
+    }
+
+    pub(super) fn keep_room_for_promises(&mut self, sums: &Sums) {
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES.map(u64::from)) {
-            level.reserved_bytes = reserved_bytes / copies;
-            level.flattening_bytes = flattening_bytes / copies;
-            level.unstriping_bytes = unstriping_bytes / copies;
-            level.index_bytes = index_bytes / copies;
+            level.reserved_bytes = sums.get(Sum::ReservedBytes) / copies;
+            level.flattening_bytes = sums.get(Sum::FlatteningBytes) / copies;
+            level.unstriping_bytes = sums.get(Sum::UnstripingBytes) / copies;
+            level.index_bytes = sums.get(Sum::IndexBytes) / copies;
         }
     }
 
     /// Returns a level with the promises that it would have on failure domains of these `capacities`.
     pub(super) fn level_on(&self, volumes: &Volumes, copies: u8, capacities: &[u64]) -> Level {
-        let mut level = *self.level(copies);
-        level.unstriping_bytes = unstriping_bytes(volumes, capacities) / u64::from(copies);
-        let cold_scheme = |policy: Policy| {
-            let stripe = policy.stripe().filter(|&it| stripe_gain(capacities, it, policy.copies()).is_ok());
-            stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
-        };
-        level.index_bytes = self.index_bytes(volumes, cold_scheme) / u64::from(copies);
+        let (mut level, sums) = (*self.level(copies), self.sums_on(volumes, capacities));
+        level.unstriping_bytes = sums.get(Sum::UnstripingBytes) / u64::from(copies);
+        level.index_bytes = sums.get(Sum::IndexBytes) / u64::from(copies);
         level
     }
 
@@ -70,19 +60,4 @@ impl SpaceAccounts {
         let room_bytes = (level.free_bytes + self.sure_bytes(volumes) / copies).saturating_sub(floor_bytes);
         room_bytes.min(level.free_bytes.saturating_sub(level.gc_bytes))
     }
-}
-
-/// Returns the raw bytes that overwrites can add where stripes have become useless, so that nothing encodes them again.
-/// Those of a snapshot count too, since they pass to a volume when it is deleted. Stripes that have too few failure domains
-/// are left to [narrowing](super::narrowing).
-fn unstriping_bytes(volumes: &Volumes, capacities: &[u64]) -> u64 {
-    let gain = |policy: &Policy| Some(stripe_gain(capacities, policy.stripe()?, policy.copies()));
-    let useless = Vec::from_iter(
-        volumes.policies().filter(|it| matches!(gain(it), Some(Err(NoGain::TooSkewed { .. })))),
-    );
-    if useless.is_empty() {
-        return 0;
-    }
-    let concerned = volumes.iter().filter(|(_, it)| useless.contains(&it.record.info.policy));
-    concerned.map(|(_, it)| it.unstriping_bytes(it.record.info.policy.copies())).sum()
 }

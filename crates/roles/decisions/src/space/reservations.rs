@@ -11,7 +11,8 @@ use weir_wire::control::{Open, WriteAdmission};
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::SpaceAccounts;
-use crate::ownership::{Volume, Volumes};
+use super::sums::Sum;
+use crate::ownership::Volumes;
 
 /// A log has its present extent and its next, and may be sealing one and keeping one for a cut.
 const USUAL_OPEN_EXTENTS: u64 = 4;
@@ -74,13 +75,7 @@ impl SpaceAccounts {
     }
 
     pub fn reservations_warning(&self, volumes: &Volumes) -> Option<Warning> {
-        let once_cold = |head: &Volume| {
-            let policy = head.record.info.policy;
-            self.with_indexes(policy.copies(), head.unused_reserved_bytes()) as f64
-                * self.cold_expansion(policy)
-                / f64::from(policy.copies())
-        };
-        let needed_bytes = volumes.listed_heads().map(once_cold).sum::<f64>() as u64;
+        let needed_bytes = self.sums(volumes).get(Sum::ColdReservedBytes);
         let lacking_bytes = |copies: u8| {
             let level = self.level(copies);
             let room_bytes = level.free_bytes + self.returning_bytes(volumes) / u64::from(copies);

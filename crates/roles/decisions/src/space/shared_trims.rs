@@ -13,6 +13,7 @@ use weir_placement::{OWN_MAP_BYTES, shared_trim_bytes};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::SpaceAccounts;
+use super::sums::{Sum, Sums};
 use crate::extents::Extents;
 use crate::ownership::{Volume, Volumes};
 
@@ -21,16 +22,13 @@ const USUAL_SUMMARY_SLOTS: u64 = 2;
 
 impl SpaceAccounts {
     pub fn keep_room_for_shared_trims(&mut self, volumes: &Volumes) {
-        let (mut raw_bytes, mut begun_bytes) = (0u64, 0);
-        for head @ Volume { record, kept, .. } in volumes.listed_or_kept_heads() {
-            let own_bytes =
-                raw_bytes_for(head.most_shared_bytes(), head.most_shared_summary_slots(), record.info.policy);
-            raw_bytes = raw_bytes.saturating_add(own_bytes);
-            begun_bytes += if kept.open_extents > 0 { begun_bytes_of(head) } else { 0 };
-        }
-        self.begun_trim_bytes = begun_bytes;
+        self.keep_room_for_trims(&self.sums(volumes));
+    }
+
+    pub(super) fn keep_room_for_trims(&mut self, sums: &Sums) {
+        self.begun_trim_bytes = sums.get(Sum::BegunTrimBytes);
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
-            level.shared_trim_bytes = raw_bytes / u64::from(copies);
+            level.shared_trim_bytes = sums.get(Sum::SharedTrimBytes) / u64::from(copies);
         }
     }
 
@@ -98,8 +96,12 @@ impl SpaceAccounts {
     }
 }
 
+pub(super) fn trim_bytes_of(head: &Volume) -> u64 {
+    raw_bytes_for(head.most_shared_bytes(), head.most_shared_summary_slots(), head.record.info.policy)
+}
+
 /// Returns how much of a volume's open extents may stay with it for good, although it has only trimmed.
-fn begun_bytes_of(Volume { record, .. }: &Volume) -> u64 {
+pub(super) fn begun_bytes_of(Volume { record, .. }: &Volume) -> u64 {
     let copies = u64::from(record.info.policy.copies());
     if record.holding.inherited_bytes > 0 { OWN_MAP_BYTES * copies } else { 0 }
 }

@@ -4,7 +4,7 @@
 //! *swollen*. That is tolerated until the cell is down to what it has promised. From then on the swollen volumes wait for
 //! their flushes, which may shrink them again, and if those do not, their owners take only the overwrites that are no larger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_core::VolumeId;
 use weir_core::compat::Added;
@@ -19,7 +19,11 @@ const TOLERATED_ONE_IN: u64 = 128;
 
 /// What each volume that holds compressed data had when the cell became full, or when this term began.
 #[derive(Default)]
-pub(super) struct Swellings(BTreeMap<VolumeId, Swelling>);
+pub(super) struct Swellings {
+    all: BTreeMap<VolumeId, Swelling>,
+    /// Those that have something else by now.
+    moved: BTreeSet<VolumeId>,
+}
 
 struct Swelling {
     stored_slots: u64,
@@ -59,17 +63,18 @@ impl Swelling {
 }
 
 impl SpaceAccounts {
-    /// It looks at every volume, so it is done once a tick. The levels must be current.
+    /// Call this once a tick, before the table forgets which volumes have changed. The levels must be current.
     pub(super) fn watch_swellings(&mut self, now: Instant, volumes: &Volumes) {
-        let mut earlier = std::mem::take(&mut self.swellings.0);
-        for head in volumes.listed_heads() {
-            let (id, level) = (head.record.info.id, self.level(head.record.info.policy.copies()));
+        for &id in std::mem::take(&mut self.swellings.moved).union(volumes.changed()) {
+            let earlier = self.swellings.all.remove(&id);
+            let Some(head) = volumes.get(id).filter(|it| it.is_listed_head()) else { continue };
+            let level = self.level(head.record.info.policy.copies());
             let new = || Swelling {
                 stored_slots: head.live_slots(),
                 saved_slots: head.saved_slots(),
                 stage: Stage::Tolerated,
             };
-            let known = earlier.remove(&id).filter(|_| !level.is_open());
+            let known = earlier.filter(|_| !level.is_open());
             let Some(mut swelling) = known.or_else(|| Some(new()).filter(|it| it.saved_slots > 0)) else {
                 continue;
             };
@@ -78,24 +83,27 @@ impl SpaceAccounts {
                 && !head.has_reserved_all_it_stores();
             let has_log = head.kept.sealed_log_slots() > 0;
             swelling.stage = if must_wait { swelling.stage.later(now, has_log) } else { Stage::Tolerated };
-            self.swellings.0.insert(id, swelling);
+            if (swelling.stored_slots, swelling.saved_slots) != (head.live_slots(), head.saved_slots()) {
+                self.swellings.moved.insert(id);
+            }
+            self.swellings.all.insert(id, swelling);
         }
     }
 
     /// Whether the volume gets no extent for writes.
     pub fn is_held_up_by_swelling(&self, id: VolumeId) -> bool {
-        self.swellings.0.get(&id).is_some_and(|it| matches!(it.stage, Stage::HeldUp { .. }))
+        self.swellings.all.get(&id).is_some_and(|it| matches!(it.stage, Stage::HeldUp { .. }))
     }
 
     /// Returns what tells its owner to weigh overwrites.
     pub fn mark_if_swollen(&self, id: VolumeId) -> Added<11, ()> {
-        match self.swellings.0.get(&id).map(|it| it.stage) {
+        match self.swellings.all.get(&id).map(|it| it.stage) {
             Some(Stage::Swollen) => Added::if_switched_on(self.settings.cluster_version, ()),
             _ => Added::default(),
         }
     }
 
     pub fn swollen_volumes(&self) -> impl Iterator<Item = VolumeId> {
-        self.swellings.0.iter().filter(|(_, it)| it.stage == Stage::Swollen).map(|(&id, _)| id)
+        self.swellings.moved.iter().copied().filter(|id| self.swellings.all[id].stage == Stage::Swollen)
     }
 }

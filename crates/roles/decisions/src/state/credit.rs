@@ -15,6 +15,7 @@ use weir_wire::{Warning, warning};
 use super::ControllerState;
 use super::credit_review::SETTLED_AFTER;
 use crate::ownership::{OpenCredit, Provisions};
+use crate::records::VolumeRecord;
 
 impl ControllerState {
     /// `held` is the credit that the gateway has.
@@ -90,16 +91,18 @@ impl ControllerState {
 
     pub fn unready(&self) -> Unready {
         let mut unready = Unready::default();
+        let is_head = |it: &VolumeRecord| !it.info.is_snapshot && !it.info.is_deleted;
         for (&id, session) in self.sessions.iter().filter(|(_, it)| it.steady_for(self.cx.now).is_some()) {
-            let owned = session.volumes.iter().map(|&volume| &self.volumes[volume].record);
-            let heads = owned.filter(|it| !it.info.is_snapshot && !it.info.is_deleted);
-            if heads.clone().next().is_some() && self.credit_bytes_of(id) == 0 {
+            if session.volumes.iter().any(|&it| is_head(&self.volumes[it].record))
+                && self.credit_bytes_of(id) == 0
+            {
                 unready.gateways_without_credit.push(session.record.name.clone());
             }
-            let migrating =
-                heads.filter(|it| !it.info.shared && !it.writers.attachments.successors.is_empty());
-            unready.migrating_volumes.extend(migrating.map(|it| it.info.name.clone()));
         }
+        let records = self.volumes.unusual().map(|(_, volume)| &volume.record).filter(|it| is_head(it));
+        let migrating = records.filter(|it| !it.info.shared && !it.writers.attachments.successors.is_empty());
+        let owned = migrating.filter(|it| it.owner.and_then(|owner| self.steady_for(owner)).is_some());
+        unready.migrating_volumes.extend(owned.map(|it| it.info.name.clone()));
         unready
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_core::compat::Gate;
 use weir_core::compat::Software;
-use weir_core::{Incarnation, NodeId, Panel, PieceId, Roster, SessionId, VolumeId};
+use weir_core::{Incarnation, NodeId, Panel, PieceId, Policy, Roster, SessionId, VolumeId};
 use weir_wire::control::credit_revision::{Editions, ReviseCredit};
 use weir_wire::types::credit::{Credit, Group};
 
@@ -146,21 +146,38 @@ impl ControllerState {
 
     /// Sessions share the room by how many volumes they could write. Each gets enough for a credit, if there is ample for all.
     fn needs(&self) -> BTreeMap<SessionId, Need> {
-        let heads_of = |session: SessionId| {
-            let infos = self.sessions[&session].volumes.iter().map(|&id| &self.volumes[id].record.info);
-            infos.filter(|info| !info.is_snapshot && !info.is_deleted)
+        let is_head = |id: VolumeId| {
+            !self.volumes[id].record.info.is_snapshot && !self.volumes[id].record.info.is_deleted
         };
-        let heads = self.sessions.keys().flat_map(|&id| heads_of(id)).count() as u64;
+        let mut owners = BTreeMap::from_iter(
+            self.sessions.iter().map(|(&id, it)| (id, (it.volumes.len() as u64, Vec::new()))),
+        );
+        for (id, _) in self.volumes.unusual() {
+            let owner = self
+                .volumes
+                .owner_of(&self.sessions, id)
+                .filter(|it| self.sessions[it].volumes.contains(&id));
+            let Some((heads, widened)) = owner.and_then(|it| owners.get_mut(&it)) else { continue };
+            match is_head(id) {
+                true => widened.extend(self.is_widened(id).then_some(id)),
+                false => *heads -= 1,
+            }
+        }
+        owners.retain(|_, (heads, _)| *heads > 0);
+        let all_heads: u64 = owners.values().map(|(heads, _)| heads).sum();
         let bytes = self.space.bytes_for_credit(&self.volumes);
-        let owners = self.sessions.keys().filter(|&&id| heads_of(id).next().is_some()).count() as u64;
-        let least_bytes = if bytes >= 2 * owners * LEAST_CREDIT_BYTES { LEAST_CREDIT_BYTES } else { 0 };
-        let need_of = |&id: &SessionId| {
-            let copies = heads_of(id).map(|info| info.policy.copies()).max()?;
-            let widened = heads_of(id).map(|info| info.id).filter(|&id| self.is_widened(id)).collect();
-            let share_bytes = least_bytes.max(bytes / heads * heads_of(id).count() as u64);
-            Some((id, Need { copies, share_bytes, widened }))
+        let is_ample = bytes >= 2 * owners.len() as u64 * LEAST_CREDIT_BYTES;
+        let least_bytes = if is_ample { LEAST_CREDIT_BYTES } else { 0 };
+        let need_of = |(session, (heads, widened)): (SessionId, (u64, _))| {
+            let [fewest, most] = Policy::COPIES;
+            let has_most =
+                |&id: &VolumeId| self.volumes[id].record.info.policy.copies() == most && is_head(id);
+            let needs_most = self.volumes.copies_in_use().any(|it| it == most)
+                && self.sessions[&session].volumes.iter().any(has_most);
+            let share_bytes = least_bytes.max(bytes / all_heads * heads);
+            (session, Need { copies: if needs_most { most } else { fewest }, share_bytes, widened })
         };
-        self.sessions.keys().filter_map(need_of).collect()
+        owners.into_iter().map(need_of).collect()
     }
 
     fn replace_outdated_credits(&mut self, holders: &Roster<NodeId>, needs: &BTreeMap<SessionId, Need>) {

@@ -18,6 +18,7 @@ use weir_wire::types::{Answer, NotActive};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::space::Sum;
 
 impl ControllerState {
     /// An erased store looks like a new cell's until its nodes call. The directory would deny its names, and give them out again.
@@ -46,13 +47,9 @@ impl ControllerState {
         self.check_can_record(1)?;
         self.space.read_levels();
         self.update_admission();
-        let unwritten = self.volumes.listed_heads().map(|volume| &volume.record).map(|record| {
-            let own_bytes = record.stored_bytes.saturating_sub(record.holding.inherited_bytes);
-            record.info.size_bytes.saturating_sub(own_bytes)
-        });
         Ok(Room {
             free_bytes: self.writable_bytes(copies),
-            promised_bytes: unwritten.fold(0, u64::saturating_add),
+            promised_bytes: self.space.sums(&self.volumes).get(Sum::UnwrittenBytes),
         })
     }
 

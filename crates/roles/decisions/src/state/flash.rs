@@ -17,6 +17,7 @@ use weir_wire::types::{NodeState, VolumeInfo};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::space::Sum;
 
 /// A node's journal leaves its cache at least this share of its flash.
 const CACHE_SHARE: f64 = 5.0 / 6.0;
@@ -98,9 +99,8 @@ impl ControllerState {
 
     /// Checks that so many more bytes of volumes can be always on flash. A volume counts by its size, since it may be filled.
     pub(super) fn check_flash_for(&self, more_bytes: u64) -> Result<(), AdminError> {
-        let infos = self.volumes.listed_heads().map(|volume| &volume.record.info);
-        let promised = infos.filter(|it| it.flash_class() == FlashClass::Always).map(|it| it.size_bytes);
-        let (promised_bytes, most_bytes) = (promised.fold(0, u64::saturating_add), self.most_always_bytes());
+        let promised_bytes = self.space.sums(&self.volumes).get(Sum::AlwaysOnFlashBytes);
+        let most_bytes = self.most_always_bytes();
         if promised_bytes.saturating_add(more_bytes) <= most_bytes {
             return Ok(());
         }
@@ -210,7 +210,7 @@ impl ControllerState {
         }
         let records = self
             .volumes
-            .iter()
+            .unusual()
             .filter(|&(id, _)| Some(id) > self.flash.asked_until)
             .map(|(_, it)| &it.record);
         let heads =

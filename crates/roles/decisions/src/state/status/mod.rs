@@ -36,6 +36,7 @@ use weir_wire::types::NodeLoad;
 
 use crate::extents::share_of;
 use crate::membership::Node;
+use crate::space::Sum;
 use crate::state::ControllerState;
 
 impl ControllerState {
@@ -51,7 +52,7 @@ impl ControllerState {
         let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
         let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
         let space_of = |id| node_spaces.iter().map(|(copies, all)| (copies.to_string(), all[&id])).collect();
-        let version = self.cell.cluster_version();
+        let (version, sums) = (self.cell.cluster_version(), self.space.sums(&self.volumes));
         Status {
             active_controller: self.cx.config.name.clone(),
             term: self.cx.term,
@@ -71,10 +72,10 @@ impl ControllerState {
             unsorted_bytes: Added::if_switched_on(version, self.rewrites.flushes.old_bytes),
             compression: Added::if_switched_on(
                 version,
-                self.volumes
-                    .iter()
-                    .map(|(_, it)| it.compression())
-                    .fold(Compression::default(), Compression::plus),
+                Compression {
+                    plain_bytes: sums.get(Sum::PlainBytes),
+                    saved_bytes: sums.get(Sum::SavedBytes),
+                },
             ),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: forecast.degraded_bytes,

@@ -35,7 +35,7 @@ impl ControllerState {
     }
 
     fn refused_host_warnings(&self) -> impl Iterator<Item = Warning> {
-        self.volumes.iter().filter_map(|(_, volume)| {
+        self.volumes.unusual().filter_map(|(_, volume)| {
             let (name, RefusedHost { at, seen, why }) = (&volume.record.info.name, volume.refused_host.as_deref()?);
             let age = self.cx.now - *at;
             (age < SINGLE_SHOWN_FOR).then(|| {

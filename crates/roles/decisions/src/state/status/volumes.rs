@@ -8,6 +8,7 @@ use weir_commands::volumes::{Compression, VolumeReport};
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 
+use crate::space::Sum;
 use crate::state::ControllerState;
 
 impl ControllerState {
@@ -21,14 +22,12 @@ impl ControllerState {
     }
 
     pub fn provisioned(&self) -> Provisioned {
-        let records = self.volumes.listed_heads().map(|volume| &volume.record);
-        records.fold(Provisioned::default(), |sum, record| Provisioned {
-            volumes: sum.volumes + 1,
-            size_bytes: sum.size_bytes.saturating_add(record.info.size_bytes),
-            stored_bytes: sum
-                .stored_bytes
-                .saturating_add(record.stored_bytes.saturating_sub(record.holding.inherited_bytes)),
-        })
+        let sums = self.space.sums(&self.volumes);
+        Provisioned {
+            volumes: self.volumes.heads() as u64,
+            size_bytes: sums.get(Sum::SizeBytes),
+            stored_bytes: sums.get(Sum::OwnBytes),
+        }
     }
 
     pub fn describe_volume(&self, name: &str) -> Option<VolumeReport> {

@@ -189,3 +189,25 @@ fn a_full_cell_finds_swollen_only_the_volume_that_compresses_worse_and_has_no_re
         assert!(has_room(&mut rig, other).is_some() && rig.cell.space.deficit_bytes() == 0);
     }
 }
+
+#[test]
+fn the_logs_of_more_volumes_than_one_round_takes_are_all_due_in_time() {
+    let mut rig = Rig::new(&[64; 8]);
+    let (session, first) = rig.attach(copies(2));
+    let mut heads = vec![first];
+    for nth in 1..9000 {
+        let volume = rig.create(&format!("v{nth}"), copies(2)).unwrap();
+        if [4095, 4096, 8191, 8192, 8999].contains(&nth) {
+            heads.push(rig.take_over(session, volume, None));
+        }
+    }
+    heads.iter().for_each(|&head| drop(rig.write_and_commit(head, 1)));
+    assert_eq!(rig.flush_order(session, 6.0), None);
+    rig.run(7.0);
+    let told = &rig.gateways[&session].1;
+    for head in heads {
+        assert!(
+            told.iter().any(|it| matches!(it, Notification::Flush { volume, .. } if *volume == head.volume))
+        );
+    }
+}
