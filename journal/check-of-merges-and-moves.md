@@ -2,27 +2,47 @@
 <!-- Finding out whether it is right: what an independent tester found in parallel merges, classes of flash, repair's schedule, moves and upgrades, and what held -->
 
 A tester read the code for races, and tried to break the promises with real processes. It was a language model, independent of the authors, and changed none of the product's code.
-The machine was overloaded throughout. The build was a17a0794, unless a line names another.
+The machine was overloaded throughout. It began with a17a0794, and tried each later change in a build of its author's or of its own.
 
 ## The finds
 
 | | What happened | What it took | Runs | Now |
 |---|---|---|---|---|
-| 1 | A volume that had been promised flash did not get it, and 10 to 63% of its reads missed | Another such volume had been deleted and was still kept, or had lost its class while its gateway restarted. Or the volume itself had been rolled back | 3 scenes of 3. Those with a purge or a running gateway pass | Open |
-| 2 | A repair took 59 s, where 43 had been stated and others took 25 to 29 | An orderly restart of the leader on the way | 1 of 1 | Open |
+| 1 | **A volume that was in use gave errors for good** | Its backup was deleted while it was being restored instantly in another cell | 1 of 1. In one cell the deletion waits | Open |
+| 2 | **The last sectors of a restored volume would have become zeros** | It ended within a block, was grown while it hydrated, and was written there | Found by reading, before it landed | Mended. The scene passes |
+| 3 | **A deletion was confirmed, and the volume lived on** | It met the end of a move | 9 in 25 moves | Open |
+| 4 | **A purged volume came back with the bytes from before its move** | `undelete` found the copy that the move had left, which the purge had not erased either | 1 of 1 | Open |
+| 5 | A volume that existed was denied, by a forced rename and to a client of NBD. Lists had it twice | They met the end of a move | 7 of 18 renames, and 12 handshakes in 25 moves | Open |
+| 6 | A volume that had been promised flash did not get it, and 10 to 63% of its reads missed | Another such volume had been deleted and was still kept, or had lost its class while its gateway restarted. Or the volume itself had been rolled back | 3 scenes of 3. Those with a purge or a running gateway pass | Open |
+| 7 | The same, with 7% | It was a clone, and overwrote its template's blocks | 1 of 1. A flattened clone passes | Open |
+| 8 | A repair took 59 s, where 43 had been stated and others took 25 to 29 | An orderly restart of the leader on the way | 1 of 1 | Open |
 
-In the first, nothing evicts a slot that is marked as kept, and only an owner that saw the change took its marks back. The others lapsed after an hour, but the cell promised their flash again at once.
+Only the last needs a fault. The first five were in the first builds of [moves](moves.md) and of instant restore.
 
-In the second, the new leader made its schedule while the nodes that it had not checked still counted as degraded. It then kept twice the time that the work needed.
+**The model and the seeds of moves had not found the third to the fifth.** They lie in commands that look at a name first and act on it afterwards, while for a moment both cells have it.
+Eight loops that repeat one command each, beside a volume that moves to and fro, found them in 40 s.
+
+In the sixth and seventh, nothing evicts a slot that is marked as kept, and only an owner that saw the change took its marks back. The others lapsed after an hour, but the cell promised their flash again at once.
+
+In the eighth, the new leader made its schedule while the nodes that it had not checked still counted as degraded. It then kept twice the time that the work needed.
 
 ## What held
 
 | Load | Counts |
 |---|---|
 | Three recorded runs in full cells with every kind of fault, with snapshots, clones, rollbacks, trims and changes of class and compression | 2.5 million requests. All six helpers of a volume merged at once |
+| One with power cuts that lose unsynced sectors | 260,000 requests |
+| One in a full cell whose flushes and merges read only live slots | 850,000 requests |
+| One in which nodes lent their connections, whose threads made the reads | 1.2 million requests |
+| One on 21 volumes that were being restored instantly, under faults | 450,000 requests |
 | A recorded upgrade from 0.3.1 with credentials, under faults. It went forward, back, forward again, and was finished | 1.0 million requests |
 | `scripts/try-upgrade` from 0.3.1 | `plain`, `etcd-tls`, `cells` and `tls-cells` |
-| Repairs on ten throttled nodes: one loss, a second on the way, two at once, beside maintenance, and with a load that came to saturate the spindles | Every bound that was stated after the last fault was kept, with 6 s or more to spare |
+| Trees of snapshots and clones in two and three cells, against a model of their bytes, sizes and changed blocks | 76 moves, 23 drains, 85 kills and pauses, and 6 erased stores |
+| The same in one cell, with instant restores and growth | 33 restores, and 20 kills and pauses |
+| Two disks that were mirrored between two sites | 11 switchovers lost nothing, and each of 17 failovers gave one instant of both. There were 20 rollbacks, and 40 kills and pauses |
+| Guests that connected while nothing could be saved, after which the gateway and the store were lost | None was forgotten in 12 rounds. Before 59874ecb, 2 of 3 were |
+| Repairs on ten throttled nodes: one loss, a second on the way, two at once, beside maintenance, and with spindles that clients saturated | Every bound that was stated after the last fault was kept, with 6 s or more to spare |
+| A full cell whose volume came to compress worse | Overwrites that were no larger went on, and so did the neighbour, a repair and a trim |
 | `--flash always` | No read missed beside a busy neighbour, after a node's loss, a blackout or a drain, or when snapshots kept what had been overwritten |
 | `--flash never` | Nothing was cached by reads of the volume, its snapshot or its clone, also without a node and after its repair |
 
@@ -35,17 +55,19 @@ The tests now have a cluster that 0.3.1 began and left in a crash, `samples/clus
 
 ## The cipher
 
-The slots' construction has not changed since [its last review](check-of-sorted-runs.md#the-cipher), which had none of the specifications. This one had quotations from them in public source code: all the pseudocode of RFC 8452, the steps and the initial value of RFC 3394,
+[The last review](check-of-sorted-runs.md#the-cipher) had none of the specifications. This one had quotations from them in public source code: all the pseudocode of RFC 8452, the steps and the initial value of RFC 3394,
 RFC 5869 on salts and lengths, and the limit of NIST SP 800-38E. The whole texts and IEEE 1619 were not at hand. No flaw was found. This is no cryptographer's audit.
 
 - **The pinned slot and wrapped key were computed again from those steps,** with only AES of one block and HMAC from a library. So the library's modes do what the format's page says.
+- **The signature then became [an encrypted GMAC](wide-ciphers.md#the-signature-of-an-encrypted-slot).** Its argument holds: GMAC is only a hash there, whose output nobody sees. The new pinned slot was computed from GHASH and AES too.
+  GCM's own standard forbids a repeated nonce, so this rests on that argument and not on the standard.
 - The tag of GCM-SIV covers the length of the associated data, and both of its keys depend on the nonce. So the four uses under one key are apart, and so are the slots.
 - A target's or a remote's record is sealed with a nonce of zeros. Each sealing has a new key, and that mode would bear a repeat.
 - An object in a bucket has a key for its path and a nonce for each part.
 
 ## Changed tests
 
-The tests of 8a610585 were compared with those of a17a0794. Thirteen names are gone. No successor is less strict about something that is still promised, so none was restored.
+Each test that has changed since 8a610585 was compared with what it had been. No successor is less strict about something that is still promised, so none was restored.
 
 | Test | Verdict |
 |---|---|
@@ -56,3 +78,7 @@ The tests of 8a610585 were compared with those of a17a0794. Thirteen names are g
 | The five of a node's health | Their rules are gone. No unit test says when an ejected node returns, but scenarios do |
 | The three of the recipes for backups | The recipes are gone. QEMU still reads the changed blocks in `snapshots::changed_blocks` |
 | The two of the limit on connections | They count to the new limit, with the same bound on memory |
+| The three scenes that [depended on their seed](replaced-tests-0.4.0.md#scenes-that-depended-on-their-seed) | The same assertions |
+| The three that now also cut off only the gateway | They keep their former case |
+| `no_more_clones_are_made_than_…` | One successor still asks for 20 clones. The other asks instead that no room is left at the refusal |
+| `a_full_cell_refuses_only_the_volume_that_compresses_worse_…` | The gateway refuses now, and `space::swelling` checks what clients get |
