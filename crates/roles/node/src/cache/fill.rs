@@ -10,8 +10,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::{join_all, try_join};
 use weir_cache::Run;
-use weir_core::slot;
-use weir_host::device::aligned_buffer;
 use weir_wire::node::Class;
 
 use super::Shard;
@@ -38,13 +36,12 @@ impl Shard {
     }
 
     /// Returns the parts of a batch that were not invalidated while it waited, in order of address.
-    fn parts_to_write(&self, batch: &[(Run, Bytes)]) -> Vec<(Run, Bytes)> {
+    fn parts_to_write<'a>(&self, batch: &'a [(Run, Vec<[Bytes; 2]>)]) -> Vec<(Run, &'a [[Bytes; 2]])> {
         let mut parts = Vec::with_capacity(batch.len());
         for (reserved, slots) in batch {
             let left = self.cache.borrow().still_reserved(*reserved);
-            parts.extend(
-                left.into_iter().map(|run| (run, slot::slice(slots, run.first - reserved.first, run.slots))),
-            );
+            let slots_of = |run: Run| &slots[(run.first - reserved.first) as usize..][..run.slots as usize];
+            parts.extend(left.into_iter().map(|run| (run, slots_of(run))));
         }
         parts.sort_unstable_by_key(|(run, _)| run.address);
         // A run that was forgotten and then admitted again at the same address is here twice.
@@ -52,7 +49,7 @@ impl Shard {
         parts
     }
 
-    async fn write(&self, parts: &[(Run, Bytes)]) -> io::Result<()> {
+    async fn write(&self, parts: &[(Run, &[[Bytes; 2]])]) -> io::Result<()> {
         let (first, last) = (parts[0].0, parts[parts.len() - 1].0);
         let next_address = last.address + last.slots;
         let (start, end) = (self.layout.slot_offset(first.address), self.layout.slot_offset(next_address));
@@ -70,15 +67,11 @@ impl Shard {
                 try_join(before, self.read_or_zeros(keeps_after, end..pages.end)).await?
             };
 
-        let mut buffer = aligned_buffer((pages.end - pages.start) as usize);
-        buffer.extend_from_slice(&before);
-        for (run, slots) in parts {
-            let from = buffer.len();
-            buffer.extend_from_slice(slots);
-            self.layout.toggle_mask(run.piece, run.first, &mut buffer[from..]);
-        }
-        buffer.extend_from_slice(&after);
-        self.region.device.write(Class::Destage, pages.start, vec![buffer.freeze()]).await
+        let mut all = Vec::with_capacity(2 * (next_address - first.address + 1) as usize);
+        all.push(before);
+        parts.iter().for_each(|(_, slots)| all.extend_from_slice(slots.as_flattened()));
+        all.push(after);
+        self.region.device.write(Class::Destage, pages.start, all).await
     }
 
     /// Returns these `bytes` of the device if they are to be kept, and otherwise as many zeros.

@@ -61,11 +61,6 @@ impl Layout {
         mix(self.identity ^ mix(piece.0))
     }
 
-    /// Masks the checksums of plain slots, and unmasks those that are masked.
-    pub fn toggle_mask(&self, piece: PieceId, first: u32, slots: &mut [u8]) {
-        self.mask_of(piece).toggle(first, slots);
-    }
-
     pub fn mask_of(&self, piece: PieceId) -> Mask {
         Mask(self.hash_of(piece) as u32)
     }

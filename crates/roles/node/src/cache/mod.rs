@@ -25,6 +25,7 @@ use bytes::Bytes;
 use futures::future::select;
 use journal_heat::JournaledHeat;
 pub use shard::Shard;
+use smallvec::SmallVec;
 use weir_cache::Reserved;
 use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
@@ -193,12 +194,15 @@ impl FlashCache {
         reserved
     }
 
-    /// Like [`FlashCache::offer`], for slots that the store has written. Only those that it keeps are copied.
+    /// Like [`FlashCache::offer`], for slots that the store has written.
     pub fn offer_stored(&self, slots: &SaltedSlots, indices: Range<u32>, heat: &[Heat]) {
         let is_offered = heat.len() == indices.len() && self.is_worth_filling_with(heat.iter().copied());
         let Some(shard) = self.shard_for(slots.piece).filter(|_| is_offered) else { return };
         let reserved = shard.cache.borrow_mut().offer(slots.piece, indices.start, heat);
-        reserved.iter().for_each(|&run| shard.fill(&[run], run.first, Some(&slots.plain(run.indices()))));
+        for run in reserved {
+            let runs = SmallVec::<[_; 4]>::from_iter(slots.within(run.indices()));
+            shard.fill_from(run, &runs, Some(slots.salt.mask_of(slots.piece)));
+        }
     }
 
     /// Frees the cache space of dead slots, and returns the heat of the hottest one.

@@ -21,8 +21,8 @@ pub struct Shard {
     pub(super) region: CacheRegion,
     pub(super) layout: Layout,
     pub cache: RefCell<Cache>,
-    /// The reserved runs whose slots have arrived and are waiting to be written.
-    pub(super) unwritten: RefCell<Vec<(Run, Bytes)>>,
+    /// The reserved runs whose slots have arrived and are waiting to be written, with the body and the checksum of each.
+    pub(super) unwritten: RefCell<Vec<(Run, Vec<[Bytes; 2]>)>>,
     pub(super) more_unwritten: Signal,
     /// This is raised when runs have been written, given up or forgotten.
     pub filled: Signal,
@@ -117,15 +117,27 @@ impl Shard {
     /// Queues `reserved` runs to be written from unmasked `slots`, which start at index `first`. If there are
     /// no slots, it cancels the reservations.
     pub fn fill(&self, reserved: &[Run], first: u32, slots: Option<&Bytes>) {
-        if reserved.is_empty() {
-            return;
+        for &run in reserved {
+            match slots {
+                Some(slots) => self.fill_from(run, &[slot::slice(slots, run.first - first, run.slots)], None),
+                None => self.cancel(run),
+            }
         }
-        let Some(slots) = slots.filter(|_| !self.is_retired.get()) else {
-            reserved.iter().for_each(|&run| self.cache.borrow_mut().filled(run, false));
-            return self.filled.raise();
-        };
-        let with_slots = |&run: &Run| (run, slot::slice(slots, run.first - first, run.slots));
-        self.unwritten.borrow_mut().extend(reserved.iter().map(with_slots));
+    }
+
+    /// Queues a reserved run to be written from the buffers that its slots are in, whose checksums may have another `mask`.
+    pub(super) fn fill_from(&self, run: Run, slots: &[Bytes], mask: Option<Mask>) {
+        if self.is_retired.get() {
+            return self.cancel(run);
+        }
+        let slots = self.mask_of(run.piece).in_place_of(mask, run.first, slots);
+        assert_eq!(slots.len(), run.slots as usize, "a run is filled with all of its slots");
+        self.unwritten.borrow_mut().push((run, slots));
         self.more_unwritten.raise();
+    }
+
+    fn cancel(&self, run: Run) {
+        self.cache.borrow_mut().filled(run, false);
+        self.filled.raise();
     }
 }

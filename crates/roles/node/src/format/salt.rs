@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_core::slot::{self, BODY_BYTES, SLOT_BYTES};
 use weir_core::{DiskId, PieceId, checksum};
 
@@ -51,21 +51,15 @@ impl SaltedSlots {
             .map(|it| Bytes::copy_from_slice(it))
     }
 
-    /// Returns a copy of some of the slots, without the salt.
-    pub fn plain(&self, wanted: Range<u32>) -> Bytes {
-        let (mut plain, mut first) = (BytesMut::with_capacity(wanted.len() * SLOT_BYTES), self.first);
-        for run in &self.runs {
-            let (start, end) = (wanted.start.max(first), wanted.end.min(first + slot::count(run)));
-            if start < end {
-                plain.extend_from_slice(
-                    &run[(start - first) as usize * SLOT_BYTES..(end - first) as usize * SLOT_BYTES],
-                );
-            }
-            first += slot::count(run);
-        }
-        assert_eq!(slot::count(&plain) as usize, wanted.len(), "the wanted slots are among these");
-        self.salt.toggle(self.piece, wanted.start, &mut plain);
-        plain.freeze()
+    /// Returns some of the slots, in the buffers that they are in.
+    pub fn within(&self, wanted: Range<u32>) -> impl Iterator<Item = Bytes> {
+        let mut next = self.first;
+        self.runs.iter().filter_map(move |run| {
+            let first = next;
+            next += slot::count(run);
+            let (start, end) = (wanted.start.max(first), wanted.end.min(next));
+            (start < end).then(|| slot::slice(run, start - first, end - start))
+        })
     }
 }
 
@@ -79,6 +73,19 @@ impl Mask {
             let sum = slot.last_chunk_mut().expect("a slot ends in its checksum");
             *sum = (u32::from_le_bytes(*sum) ^ self.0.wrapping_add(first).wrapping_add(nth)).to_le_bytes();
         }
+    }
+
+    /// Returns the body and the checksum of each slot in `runs`, with this mask in place of the one that they have `now`. Only the
+    /// checksums are new, so the runs can be shared with other writes.
+    pub fn in_place_of(self, now: Option<Mask>, first: u32, runs: &[Bytes]) -> Vec<[Bytes; 2]> {
+        let slots = || runs.iter().flat_map(|run| (0..run.len()).step_by(SLOT_BYTES).map(move |at| (run, at)));
+        let mut sums = Vec::with_capacity(4 * slots().count());
+        for (index, (run, at)) in (first..).zip(slots()) {
+            let of = |mask: Mask| mask.0.wrapping_add(index);
+            sums.put_u32_le((&run[at + BODY_BYTES..]).get_u32_le() ^ now.map_or(0, of) ^ of(self));
+        }
+        let mut sums = Bytes::from(sums);
+        slots().map(|(run, at)| [run.slice(at..at + BODY_BYTES), sums.split_to(4)]).collect()
     }
 }
 
