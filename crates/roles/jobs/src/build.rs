@@ -15,7 +15,7 @@ use crate::digest::Hasher;
 use crate::heat::CarriedHeat;
 use crate::shared::Shared;
 use crate::source::Reader;
-use crate::target;
+use crate::target::{self, Home};
 
 /// How many rows an encoding reads at once. With a second read waiting, the source's disk goes from one row
 /// to the next without a seek.
@@ -27,7 +27,7 @@ struct Units {
     units: Vec<Bytes>,
 }
 
-pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
+pub async fn run(shared: &Shared, home: Option<&Home>, build: &Build) -> Result<(), JobError> {
     let reader = reader_for(shared, build);
     let contents = Contents::of(shared, build, &reader).await?;
     let rows = rows(build, contents.slots());
@@ -39,7 +39,7 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let carried_heat = CarriedHeat::take(shared, build, &contents, &reader).await;
     let capacity_slots = build.scheme.piece_slots(contents.slots());
     while let Some(row) = next {
-        let written = write(shared, build, capacity_slots, &carried_heat, row);
+        let written = write((shared, home), build, capacity_slots, &carried_heat, row);
         ((), next) = try_join(written, made.try_next()).await?;
     }
     contents.finish()
@@ -115,7 +115,7 @@ fn encode(stripe: Stripe, row: Bytes) -> Result<Vec<(usize, Bytes)>, JobError> {
 }
 
 async fn write(
-    shared: &Shared,
+    from: (&Shared, Option<&Home>),
     build: &Build,
     capacity_slots: u32,
     carried_heat: &CarriedHeat,
@@ -131,7 +131,7 @@ async fn write(
             heat: carried_heat.of(target.index.into(), row.piece_slots.clone()),
             is_urgent: Default::default(),
         };
-        target::put(shared, target, put, unit)
+        target::put(from, target, put, unit)
     });
     try_join_all(puts).await.map(drop)
 }

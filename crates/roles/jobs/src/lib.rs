@@ -3,7 +3,7 @@
 //!
 //! It may touch nodes' pieces, as they are stored, but no key and no operator's command.
 //!
-//! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
+//! A job reaches other nodes by ordinary calls, and keeps nothing durable. It works through an
 //! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
 //! it had written is unreferenced, for the controller to delete. The node bounds how many run at once.
 //! A row takes milliseconds to decode, so the node gives jobs a thread of their own.
@@ -33,6 +33,7 @@ use weir_wire::node::{Build, CheckParity, Digest, DryRun, JobError, Read, Source
 pub use crate::digest::Hasher;
 use crate::peers::Peers;
 use crate::shared::Shared;
+pub use crate::target::Home;
 
 /// A cheap handle to what the jobs of one node share.
 #[derive(Clone)]
@@ -54,9 +55,9 @@ impl Jobs {
     }
 
     /// Builds new pieces, and returns once every one is durable.
-    pub async fn build(&self, build: &Build) -> Result<(), JobError> {
+    pub async fn build(&self, build: &Build, home: Option<&Home>) -> Result<(), JobError> {
         validate::build(build)?;
-        build::run(&self.0, build).await
+        build::run(&self.0, home, build).await
     }
 
     /// Returns the digests that the new pieces of a job must have.

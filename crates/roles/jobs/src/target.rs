@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use futures::future::BoxFuture;
 use weir_host::Backoff;
 use weir_wire::node::{JobError, NodeError, Put, Target};
 
-use crate::peers::Contact;
+use crate::peers::{Contact, PeerError};
 use crate::shared::Shared;
 
 /// This timeout is for a node that answers pings while its disk hangs. A frozen node breaks its link much
@@ -15,18 +16,37 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_secs(3) };
 const MAX_REFUSALS: u32 = 8;
 
+/// The node that runs a job. It gets its own parts without a connection, which would encrypt, copy and decrypt each byte.
+pub struct Home {
+    pub name: String,
+    /// Does what a [`Put`] call does, with all of its checks.
+    pub put: Box<dyn Fn(Put, BytesMut) -> BoxFuture<'static, Result<(), NodeError>> + Send>,
+}
+
 /// Sends one part. It is sent again only if the node was busy, because after any other failure nobody knows
 /// what the piece holds.
-pub async fn put(shared: &Shared, target: &Target, put: Put, slots: Bytes) -> Result<(), JobError> {
+pub async fn put(
+    (shared, home): (&Shared, Option<&Home>),
+    target: &Target,
+    put: Put,
+    slots: Bytes,
+) -> Result<(), JobError> {
+    let send = async || match home.filter(|home| target.node.get() == Some(&home.name)) {
+        Some(home) => {
+            let stored = (home.put)(put.clone(), slots[..].into());
+            shared.host.timeout(TIMEOUT, stored).await.map_err(|_| PeerError::Late)
+        }
+        None => Ok(shared.peers.call(Contact::of_target(target), &put, slots.clone(), TIMEOUT).await?.0),
+    };
     let mut refusals = 0;
     let why = loop {
-        match shared.peers.call(Contact::of_target(target), &put, slots.clone(), TIMEOUT).await {
-            Ok((Ok(()), _)) => return Ok(()),
-            Ok((Err(NodeError::Busy), _)) if refusals < MAX_REFUSALS => {
+        match send().await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(NodeError::Busy)) if refusals < MAX_REFUSALS => {
                 shared.host.sleep(BACKOFF.after(refusals)).await;
                 refusals += 1;
             }
-            Ok((Err(error), _)) => break error.to_string(),
+            Ok(Err(error)) => break error.to_string(),
             Err(error) => break error.to_string(),
         }
     };

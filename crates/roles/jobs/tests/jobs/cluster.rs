@@ -143,7 +143,7 @@ impl Cluster {
 
     /// Whenever the job claims success, every new piece is compared with what it should be.
     pub fn build(&self, build: &Build) -> Result<(), JobError> {
-        self.world.block_on(self.jobs.build(build))?;
+        self.world.block_on(self.jobs.build(build, None))?;
         let squeezed = build.selection.as_ref().map(|selection| self.squeezed_to(&selection.live));
         let expected = pieces_of(&squeezed.unwrap_or(self.extent.clone()), build.scheme);
         for index in build.targets.iter().map(|target| usize::from(target.index)) {
@@ -193,7 +193,7 @@ impl Cluster {
             Box::new(Salvage { gate, lost, present, formers: Vec::new(), doubted: Added::default() }),
         );
         self.world
-            .block_on(self.jobs.build(&Build { salvage, ..self.request(scheme, 0..scheme.width()) }))?;
+            .block_on(self.jobs.build(&Build { salvage, ..self.request(scheme, 0..scheme.width()) }, None))?;
         Ok(self.piece(NEW).clone())
     }
 
