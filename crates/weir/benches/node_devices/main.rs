@@ -2,6 +2,8 @@
 //!
 //!     cargo bench --bench node_devices -- direct-reads    against fio, on the same disk
 //!     cargo bench --bench node_devices -- shares          on a device that is slowed from outside, through FUSE
+//!
+//! `WEIR` names another build of the program to measure.
 
 mod direct_reads;
 mod rig;

@@ -80,7 +80,7 @@ impl Rig {
         let credentials =
             authority.map(|authority| save_for_node(authority, &flash.with_extension("tls"))).transpose()?;
         let serving = host.spawn_scoped(rpc::serve(host.clone(), host.listen(&controller)?, heartbeat_reply));
-        let node = Command::new(env!("CARGO_BIN_EXE_weir"))
+        let node = Command::new(std::env::var_os("WEIR").unwrap_or(env!("CARGO_BIN_EXE_weir").into()))
             .args([
                 "node",
                 "--name",
