@@ -54,6 +54,11 @@ impl Job {
         }
     }
 
+    pub fn lone_waiter(&mut self) -> Option<&mut (Range<u64>, Waiter)> {
+        let [only] = &mut self.waiters[..] else { return None };
+        Some(only)
+    }
+
     /// Returns the buffer for one slice of a read. All slices fill parts of one buffer, so that they can be
     /// joined without a copy.
     pub fn buffer_for(&mut self, slice: &Slice) -> BytesMut {
@@ -90,15 +95,17 @@ impl Job {
         let is_alone = self.waiters.len() == 1;
         for (wanted, waiter) in self.waiters {
             let within = || (wanted.start - offset) as usize..(wanted.end - offset) as usize;
-            waiter.tell(match self.error.take_if(|_| is_alone) {
+            let outcome = match self.error.take_if(|_| is_alone) {
                 Some(error) => Outcome::Failed(error),
                 None if self.error.is_some() => Outcome::MergedReadFailed,
                 None if wanted.is_empty() => Outcome::Done(BytesMut::new()),
+                None if waiter.has_used_reader() => Outcome::Done(std::mem::take(&mut all)),
                 None if is_alone => {
                     Outcome::Done(trim(std::mem::take(&mut all), within().start, within().len()))
                 }
                 None => Outcome::Done(all[within()].into()),
-            });
+            };
+            waiter.tell(outcome);
         }
     }
 }

@@ -14,6 +14,7 @@
 //! | `scheduler` | Which request goes to the device next. Pure |
 //! | `health` | Whether the device has failed |
 //! | `stand_in` | A device that makes the one below it as slow as a data sheet says, or faulty on order |
+//! | `reader` | Another thread that makes reads, and checks their bytes |
 //!
 //! Each imports only those below it, and a test keeps it so.
 
@@ -27,6 +28,7 @@ mod job;
 mod known_bad;
 mod label_guard;
 mod label_trust;
+mod reader;
 mod scheduler;
 mod stand_in;
 mod waiter;
@@ -39,8 +41,9 @@ pub use device::Device;
 pub use dispatch::DeviceStats;
 pub use job::take_bytes;
 pub use label_guard::NO_LABEL;
+pub use reader::{Check, Reader, Reading};
 pub use scheduler::Priority;
 pub use stand_in::InjectedFaults;
-pub use waiter::{Arrivals, Ticket};
+pub use waiter::{Arrival, Arrivals, Ticket};
 pub use weir_host::device::{PAGE_BYTES, aligned_buffer};
 pub use weir_wire::types::disk::{ErrorCounts, Tier};

@@ -9,6 +9,8 @@ use bytes::BytesMut;
 use futures::channel::oneshot;
 use weir_host::Signal;
 
+use crate::reader::{Check, Reader};
+
 pub enum Outcome {
     /// The request succeeded. This holds the bytes of a read, and is empty for other requests.
     Done(BytesMut),
@@ -23,36 +25,67 @@ pub enum Waiter {
     Batch(Ticket),
 }
 
-/// The reads that have ended, on any number of devices. Each has its caller's key, and its bytes unless it has failed.
+/// The reads that have ended, on any number of devices. Each has its caller's key.
 #[derive(Default)]
 pub struct Arrivals {
-    ended: RefCell<VecDeque<(usize, Option<BytesMut>)>>,
+    ended: RefCell<VecDeque<(usize, Arrival)>>,
     added: Signal,
+}
+
+#[derive(Default)]
+pub enum Arrival {
+    /// The read has failed, or its check has.
+    #[default]
+    Failed,
+    Unchecked(BytesMut),
+    Checked(BytesMut),
 }
 
 /// A read's claim to a place among the arrivals, which it takes when it is dropped. So each read arrives exactly once.
 pub struct Ticket {
     arrivals: Rc<Arrivals>,
     key: usize,
-    bytes: Option<BytesMut>,
+    arrival: Arrival,
+    reader: Option<(Rc<Reader>, Check)>,
+    /// Whether the read has been given to that reader, so that any bytes which it yields have passed the check.
+    has_used_reader: bool,
 }
 
 impl Waiter {
     pub fn tell(self, outcome: Outcome) {
         match (self, outcome) {
             (Self::Task(task), outcome) => drop(task.send(outcome)),
-            (Self::Batch(mut ticket), Outcome::Done(bytes)) => ticket.bytes = Some(bytes),
+            (Self::Batch(mut ticket), Outcome::Done(bytes)) => {
+                ticket.arrival = match ticket.has_used_reader {
+                    true if bytes.is_empty() => Arrival::Failed,
+                    true => Arrival::Checked(bytes),
+                    false => Arrival::Unchecked(bytes),
+                }
+            }
             (Self::Batch(_), _) => {}
         }
+    }
+
+    /// The caller must have this reader make the whole read.
+    pub fn take_reader(&mut self) -> Option<(Rc<Reader>, Check)> {
+        let Self::Batch(ticket) = self else { return None };
+        let reader = ticket.reader.take().filter(|(reader, _)| !reader.has_ended())?;
+        ticket.has_used_reader = true;
+        Some(reader)
+    }
+
+    pub fn has_used_reader(&self) -> bool {
+        matches!(self, Self::Batch(ticket) if ticket.has_used_reader)
     }
 }
 
 impl Arrivals {
-    pub fn ticket(self: &Rc<Self>, key: usize) -> Ticket {
-        Ticket { arrivals: self.clone(), key, bytes: None }
+    /// The `reader` makes the read and its check, unless the read is merged with others or cut into slices.
+    pub fn ticket(self: &Rc<Self>, key: usize, reader: Option<(Rc<Reader>, Check)>) -> Ticket {
+        Ticket { arrivals: self.clone(), key, arrival: Arrival::Failed, reader, has_used_reader: false }
     }
 
-    pub fn pop(&self) -> Option<(usize, Option<BytesMut>)> {
+    pub fn pop(&self) -> Option<(usize, Arrival)> {
         self.ended.borrow_mut().pop_front()
     }
 
@@ -64,7 +97,7 @@ impl Arrivals {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.arrivals.ended.borrow_mut().push_back((self.key, self.bytes.take()));
+        self.arrivals.ended.borrow_mut().push_back((self.key, std::mem::take(&mut self.arrival)));
         self.arrivals.added.raise();
     }
 }

@@ -1,12 +1,13 @@
 //! Whole devices on simulated drives.
 
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, poll_immediate, try_join_all};
 use rand::Rng;
-use weir_device::{Device, DeviceConfig, PAGE_BYTES, StandInModel, Tier};
+use weir_device::{Arrival, Arrivals, Check, Device, DeviceConfig, PAGE_BYTES, Reader, StandInModel, Tier};
 use weir_wire::node::Class;
 use weir_world::{DiskFaults, Drive, World};
 
@@ -58,6 +59,50 @@ fn merged_and_sliced_requests_get_exactly_their_own_bytes() {
             assert!(outcome.ok().is_none_or(|bytes| bytes == all[range]), "seed {seed}");
         }
         assert_eq!(device.failure(), None, "a few bad reads do not fail a device");
+    }
+}
+
+#[test]
+fn only_bytes_that_another_thread_has_passed_arrive_as_checked_however_their_reads_are_queued() {
+    let kinds = [(Tier::Slow, Some(StandInModel::Spindle)), (Tier::Slow, None), (Tier::Flash, None)];
+    for (seed, (tier, stand_in)) in (0..12).zip(kinds.into_iter().cycle()) {
+        let world = World::new(seed);
+        let ((device, drive), host) = (open(&world, tier, stand_in), world.host());
+        let (mut all, mut rng) = (vec![0; SIZE], host.rng());
+        rng.fill(&mut all[..]);
+        drive.overwrite(0, &all);
+        let ((reader, reading), arrivals) = (Reader::new(&host), Rc::<Arrivals>::default());
+        let own = host.clone();
+        let mut thread = Some(host.spawn_scoped(async move { reading.run(&own).await }));
+        // The mark shows that it has run, and only once.
+        let test = |key, bytes: &mut [u8]| {
+            bytes[0] ^= 1;
+            key % 5 > 0
+        };
+        let mut checked = 0;
+        for (round, at_once) in [1, 1, 10, 300, 1, 10, 300, 10].into_iter().enumerate() {
+            let range = |_| (rng.random_range(0..SIZE - (1 << 20)), 1 + (1 << rng.random_range(0..20)));
+            let ranges = Vec::from_iter((0..at_once).map(range));
+            for (key, &(offset, bytes)) in ranges.iter().enumerate() {
+                let ticket = arrivals.ticket(key, Some((reader.clone(), Check { test, key: offset as u32 })));
+                device.start_read(Class::Client.into(), offset as u64, bytes, ticket);
+            }
+            thread.take_if(|_| round == 6);
+            for _ in &ranges {
+                world.block_on(arrivals.any());
+                let (key, arrival) = arrivals.pop().unwrap();
+                let (offset, wanted) = (ranges[key].0, &all[ranges[key].0..][..ranges[key].1]);
+                match arrival {
+                    Arrival::Failed => assert!(offset % 5 == 0 || round == 6, "seed {seed}"),
+                    Arrival::Unchecked(bytes) => assert!(bytes == wanted, "seed {seed}"),
+                    Arrival::Checked(mut bytes) => {
+                        assert!(test(offset as u32, &mut bytes) && bytes == wanted, "seed {seed}");
+                        checked += 1;
+                    }
+                }
+            }
+        }
+        assert!(checked > 0 && device.errors().read == 0, "seed {seed}");
     }
 }
 

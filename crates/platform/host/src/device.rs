@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -134,6 +135,11 @@ pub trait BlockDevice {
         ))
     }
 
+    /// Returns a handle through which the process's other threads can read, if they can.
+    fn share(&self) -> Option<Arc<dyn SharedDevice>> {
+        None
+    }
+
     /// Reads whole sectors into `into`, which is an empty [`aligned_buffer`] with room for `bytes`. Several such reads
     /// can fill parts of one buffer.
     fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut>;
@@ -146,6 +152,12 @@ pub trait BlockDevice {
 
     /// Tells the device that whole pages are no longer needed. A device that cannot discard does nothing.
     fn discard(&self, offset: u64, bytes: u64) -> Completion<()>;
+}
+
+/// It keeps its device open.
+pub trait SharedDevice: Send + Sync {
+    /// Does what [`BlockDevice::read`] does, on the loop of the calling thread.
+    fn read(&self, offset: u64, bytes: usize) -> Transfer;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -20,8 +20,10 @@ const MAX_REFUSALS: u32 = 8;
 pub struct Home {
     pub name: String,
     /// Does what a [`Put`] call does, with all of its checks.
-    pub put: Box<dyn Fn(Put, BytesMut) -> BoxFuture<'static, Result<(), NodeError>> + Send>,
+    pub put: Box<dyn Fn(Put, BytesMut) -> Stored + Send>,
 }
+
+type Stored = BoxFuture<'static, Result<(), NodeError>>;
 
 /// Sends one part. It is sent again only if the node was busy, because after any other failure nobody knows
 /// what the piece holds.

@@ -43,13 +43,7 @@ fn main() -> anyhow::Result<()> {
         && mode == "restart"
     {
         return weir_linux::run(async |host| {
-            start(
-                &host,
-                directory,
-                weir_linux::devices(&host, IoEngine::Uring { io_threads: 0 }),
-                Some(FLASH),
-            )
-            .await?;
+            start(&host, directory, weir_linux::devices(IoEngine::Uring), Some(FLASH)).await?;
             host.sleep(Duration::from_secs(3)).await;
             println!("resident three seconds later: {}", memory("VmRSS:")?);
             Ok(())
@@ -71,10 +65,7 @@ fn main() -> anyhow::Result<()> {
 fn fill(directory: &str, piece_slots: u32) -> anyhow::Result<()> {
     weir_linux::run(async |host| {
         let drops_data = Rc::new(Cell::new(true));
-        let devices = Thinned {
-            inner: weir_linux::devices(&host, IoEngine::Uring { io_threads: 0 }),
-            drops_data: drops_data.clone(),
-        };
+        let devices = Thinned { inner: weir_linux::devices(IoEngine::Uring), drops_data: drops_data.clone() };
         let link = start(&host, directory, Rc::new(devices), None).await?;
         fill_spindles(&link, piece_slots).await?;
         fill_journal(&link, &drops_data).await

@@ -57,7 +57,7 @@ pub struct Node {
     /// Use a pool of threads for the disks, even if the kernel allows io_uring
     #[arg(long, env = "WEIR_NO_IO_URING", value_parser = clap::builder::FalseyValueParser::new())]
     no_io_uring: bool,
-    /// The most threads that submit disk requests, and the most that serve connections, when the node's own is short of time [default: half the cores, up to 4]
+    /// The most threads that serve connections and their reads when the node's own is short of time [default: three quarters of the cores, up to 12]
     #[arg(long, env = "WEIR_IO_THREADS", value_name = "N")]
     io_threads: Option<usize>,
 
@@ -87,8 +87,8 @@ pub struct Node {
     flash_bandwidth: Size,
 }
 
-const CORES_PER_IO_THREAD: usize = 2;
-const USUAL_MAX_IO_THREADS: usize = 4;
+/// The node's own thread cannot keep more busy.
+const USUAL_MAX_IO_THREADS: usize = 12;
 const STAND_INS: &str = "Stand-in disks";
 
 #[derive(Clone)]
@@ -118,8 +118,7 @@ impl Node {
         let (name, cells) = (self.common.name.clone(), Cells::Given(vec![self.controllers.clone()]));
         Watch { role: ProcessRole::Node, name, cells, directory: Vec::new(), etcd: None }.start(&host);
         let _claim = self.dir.as_deref().map(claim).transpose()?;
-        let io_threads =
-            self.io_threads.unwrap_or((host.cores() / CORES_PER_IO_THREAD).min(USUAL_MAX_IO_THREADS));
+        let io_threads = self.io_threads.unwrap_or((host.cores() * 3 / 4).min(USUAL_MAX_IO_THREADS));
         let config = Config {
             advertise: self.common.advertised()?,
             name: self.common.name,
@@ -131,8 +130,8 @@ impl Node {
             // The files in its own directory are the node's, however they have been damaged.
             format_foreign: self.overwrite || self.dir.is_some(),
         };
-        let engine = if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Uring { io_threads } };
-        let devices = weir_linux::devices(&host, engine);
+        let engine = if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Uring };
+        let devices = weir_linux::devices(engine);
         match weir_node::run_monitored(host, config, devices, monitor).await? {}
     }
 

@@ -2,18 +2,16 @@
 //!
 //! Requests bypass the page cache. They go through the loop's io_uring if the kernel allows that, and to a pool of
 //! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
-//! its short reads and writes are done on the spot. A loop that is full hands the reads of any device to [`PollingThreads`].
+//! its short reads and writes are done on the spot.
 
 mod huge_pages;
 mod mounts;
 mod open;
-mod polling_threads;
 mod request;
 mod ring;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -21,16 +19,15 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
 use tokio::sync::oneshot;
-use weir_host::Host;
 use weir_host::device::{
-    BlockDevice, Completion, Devices, Durability, Transfer, aligned_buffer, covering, is_aligned,
+    BlockDevice, Completion, Devices, Durability, SharedDevice, Transfer, aligned_buffer, covering,
+    is_aligned,
 };
 
-use self::huge_pages::{ReadBuffers, WriteBuffers};
+use self::huge_pages::WriteBuffers;
 use self::open::{Backing, OpenDevice};
-use self::polling_threads::PollingThreads;
 use self::request::{Request, Wanted};
-use self::ring::{Ring, Submitter};
+use self::ring::Ring;
 use crate::crew::{self, Lane};
 use crate::relief::most_inline_bytes;
 
@@ -38,35 +35,19 @@ use crate::relief::most_inline_bytes;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoEngine {
     /// Requests go through io_uring, or through the pool if the kernel does not allow io_uring.
-    Uring {
-        /// How many more threads may submit requests when the loop is short of processor time.
-        io_threads: usize,
-    },
+    Uring,
     ThreadPool,
 }
 
 /// Returns this machine's devices, for the loop of the calling thread.
-pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
-    let read_buffers = Rc::<ReadBuffers>::default();
-    let rings = match engine {
-        IoEngine::Uring { io_threads } => Ring::start(Submitter::Loop, &read_buffers)
-            .inspect_err(|error| tracing::warn!(%error, "cannot use io_uring; using a pool of threads"))
-            .ok()
-            .map(|own| Rc::new(Rings { own, others: PollingThreads::new(host, io_threads, &read_buffers) })),
-        IoEngine::ThreadPool => None,
-    };
-    Rc::new(RealDevices { rings, opened: Cell::new(0), read_buffers, write_buffers: Rc::default() })
-}
-
-struct Rings {
-    own: Rc<Ring>,
-    others: PollingThreads,
+pub fn devices(engine: IoEngine) -> Rc<dyn Devices> {
+    let warn = |error: &_| tracing::warn!(%error, "cannot use io_uring; using a pool of threads");
+    let ring = (engine == IoEngine::Uring).then(|| Ring::of_this_loop().inspect_err(warn).ok()).flatten();
+    Rc::new(RealDevices { ring, write_buffers: Rc::default() })
 }
 
 struct RealDevices {
-    rings: Option<Rc<Rings>>,
-    opened: Cell<usize>,
-    read_buffers: Rc<ReadBuffers>,
+    ring: Option<Rc<Ring>>,
     write_buffers: Rc<WriteBuffers>,
 }
 
@@ -77,85 +58,89 @@ impl Devices for RealDevices {
     }
 
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
-        let (path, rings, nth) =
-            (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));
-        let (read_buffers, write_buffers) = (self.read_buffers.clone(), self.write_buffers.clone());
+        let (path, ring, write_buffers) = (path.to_owned(), self.ring.clone(), self.write_buffers.clone());
         let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
         Box::pin(opening.map_ok(move |device| {
-            Rc::new(RealDevice {
-                device: Arc::new(device),
-                rings,
-                nth,
-                read_buffers,
-                write_buffers,
-                writes: Lane::default(),
-            }) as _
+            Rc::new(RealDevice { device: Arc::new(device), ring, write_buffers, writes: Lane::default() })
+                as _
         }))
     }
 }
 
 struct RealDevice {
     device: Arc<OpenDevice>,
-    rings: Option<Rc<Rings>>,
-    nth: usize,
-    read_buffers: Rc<ReadBuffers>,
+    ring: Option<Rc<Ring>>,
     write_buffers: Rc<WriteBuffers>,
     /// The large writes to a file in memory, which the scheduler's window bounds. The kernel lets one thread at a time write
     /// to such a file, and others would spin while they wait.
     writes: Lane,
 }
 
-impl RealDevice {
-    fn start_read(&self, offset: u64, bytes: usize, into: BytesMut, wanted: Wanted) -> Transfer {
-        assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
-        self.start(Request::Read {
-            offset,
-            bytes,
-            into,
-            wanted,
-            is_file: self.device.backing != Backing::Block,
-        })
-    }
+struct SharedRealDevice {
+    device: Arc<OpenDevice>,
+    uses_rings: bool,
+}
 
+impl RealDevice {
     /// Starts the request, whether or not the transfer is ever polled.
     fn start(&self, request: Request) -> Transfer {
-        let device = &self.device;
         let is_write = matches!(request, Request::Write { .. });
-        let is_long = || request.remaining_bytes() >= most_inline_bytes();
-        let outcome = || {
-            let buffers = self.read_buffers.clone();
-            move |request: Request| request.into_bytes(&buffers)
-        };
-        match (&self.rings, device.backing) {
-            (_, Backing::Memory) if is_long() || is_write && self.writes.is_busy() => {
-                let ((done, performed), device) = (oneshot::channel(), device.clone());
-                let job = move || _ = done.send(request.perform(&device.file));
-                if is_write {
-                    self.writes.push(job)
-                } else {
-                    crew::run(job)
-                }
-                let performed = async { performed.await.map_err(io::Error::other)? };
-                Transfer::reading(Box::pin(performed.map_ok(outcome())))
-            }
-            (Some(rings), Backing::Memory)
-                if matches!(request, Request::Read { .. })
-                    && let Some(ring) = rings.others.ring_for(self.nth) =>
-            {
-                ring.push(device.clone(), request)
-            }
-            (_, Backing::Memory) => {
-                Transfer::done(request.perform(&device.file).map(|it| it.into_bytes(&self.read_buffers)))
-            }
-            (Some(rings), Backing::Block | Backing::File) => {
-                rings.others.ring_for(self.nth).unwrap_or(&rings.own).push(device.clone(), request)
-            }
-            _ => {
-                let device = device.clone();
-                Transfer::reading(Box::pin(in_pool(move || request.perform(&device.file)).map_ok(outcome())))
-            }
+        let is_handed_off = self.device.backing == Backing::Memory
+            && (request.remaining_bytes() >= most_inline_bytes() || is_write && self.writes.is_busy());
+        if !is_handed_off {
+            return start(&self.device, self.ring.as_ref(), request);
+        }
+        let ((done, performed), device) = (oneshot::channel(), self.device.clone());
+        let job = move || _ = done.send(request.perform(&device.file));
+        if is_write {
+            self.writes.push(job)
+        } else {
+            crew::run(job)
+        }
+        let performed = async { performed.await.map_err(io::Error::other)? };
+        Transfer::reading(Box::pin(performed.map_ok(Request::into_bytes)))
+    }
+}
+
+impl SharedDevice for SharedRealDevice {
+    fn read(&self, offset: u64, bytes: usize) -> Transfer {
+        let needs_ring = self.uses_rings && self.device.backing != Backing::Memory;
+        let ring = needs_ring.then(Ring::of_this_loop).and_then(Result::ok);
+        start(&self.device, ring.as_ref(), read_of(&self.device, ring.as_ref(), offset, bytes))
+    }
+}
+
+fn start(device: &Arc<OpenDevice>, ring: Option<&Rc<Ring>>, request: Request) -> Transfer {
+    match (ring, device.backing) {
+        (_, Backing::Memory) => Transfer::done(request.perform(&device.file).map(Request::into_bytes)),
+        (Some(ring), _) => ring.push(device.clone(), request),
+        (None, _) => {
+            let device = device.clone();
+            let performed = in_pool(move || request.perform(&device.file));
+            Transfer::reading(Box::pin(performed.map_ok(Request::into_bytes)))
         }
     }
+}
+
+/// Returns the request that reads any range, into the buffer that suits the device best.
+fn read_of(device: &OpenDevice, ring: Option<&Rc<Ring>>, offset: u64, bytes: usize) -> Request {
+    if device.backing == Backing::Memory {
+        return read_into(device, offset, bytes, BytesMut::with_capacity(bytes), Wanted::All);
+    }
+    let sectors = covering(offset, bytes, device.sector_bytes);
+    let (skipped_bytes, sector_bytes) =
+        ((offset - sectors.start) as usize, (sectors.end - sectors.start) as usize);
+    let part = skipped_bytes..skipped_bytes + bytes;
+    let (into, wanted) = match ring.and_then(|ring| ring.read_buffers.take(sector_bytes)) {
+        Some(lent) => (lent, Wanted::CopyOf(part)),
+        None => (aligned_buffer(sector_bytes), Wanted::Part(part)),
+    };
+    read_into(device, sectors.start, sector_bytes, into, wanted)
+}
+
+fn read_into(device: &OpenDevice, offset: u64, bytes: usize, into: BytesMut, wanted: Wanted) -> Request {
+    assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
+    Request::Read { offset, bytes, into, wanted, is_file: device.backing != Backing::Block }
 }
 
 impl BlockDevice for RealDevice {
@@ -183,23 +168,15 @@ impl BlockDevice for RealDevice {
     }
 
     fn read(&self, offset: u64, bytes: usize) -> Transfer {
-        if self.device.backing == Backing::Memory {
-            return self.start_read(offset, bytes, BytesMut::with_capacity(bytes), Wanted::All);
-        }
-        let sectors = covering(offset, bytes, self.device.sector_bytes);
-        let (skipped_bytes, sector_bytes) =
-            ((offset - sectors.start) as usize, (sectors.end - sectors.start) as usize);
-        let part = skipped_bytes..skipped_bytes + bytes;
-        match self.read_buffers.take(sector_bytes) {
-            Some(lent) => self.start_read(sectors.start, sector_bytes, lent, Wanted::CopyOf(part)),
-            None => {
-                self.start_read(sectors.start, sector_bytes, aligned_buffer(sector_bytes), Wanted::Part(part))
-            }
-        }
+        self.start(read_of(&self.device, self.ring.as_ref(), offset, bytes))
+    }
+
+    fn share(&self) -> Option<Arc<dyn SharedDevice>> {
+        Some(Arc::new(SharedRealDevice { device: self.device.clone(), uses_rings: self.ring.is_some() }))
     }
 
     fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
-        Box::pin(self.start_read(offset, bytes, into, Wanted::All))
+        Box::pin(self.start(read_into(&self.device, offset, bytes, into, Wanted::All)))
     }
 
     fn write(&self, offset: u64, mut parts: Vec<Bytes>, durability: Durability) -> Transfer {

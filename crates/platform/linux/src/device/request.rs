@@ -62,17 +62,22 @@ impl Request {
         }
     }
 
-    pub fn into_bytes(self, buffers: &ReadBuffers) -> BytesMut {
-        let Self::Read { into, wanted, .. } = self else { return BytesMut::new() };
-        match wanted {
-            Wanted::All => into,
-            Wanted::Part(part) => trim(into, part.start, part.len()),
-            Wanted::CopyOf(part) => {
-                let copy = BytesMut::from(&into[part]);
-                buffers.give_back(into);
-                copy
+    pub fn into_bytes(self) -> BytesMut {
+        match self {
+            Self::Read { into, wanted: Wanted::All, .. } => into,
+            Self::Read { into, wanted: Wanted::Part(part) | Wanted::CopyOf(part), .. } => {
+                trim(into, part.start, part.len())
             }
+            _ => BytesMut::new(),
         }
+    }
+
+    /// Does the same, and gives back a buffer that has been lent.
+    pub fn into_bytes_from(self, buffers: &ReadBuffers) -> BytesMut {
+        let Self::Read { into, wanted: Wanted::CopyOf(part), .. } = self else { return self.into_bytes() };
+        let copy = BytesMut::from(&into[part]);
+        buffers.give_back(into);
+        copy
     }
 
     pub fn next_call(&mut self) -> Call {

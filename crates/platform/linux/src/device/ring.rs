@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
@@ -29,24 +29,17 @@ const SUBMISSION_ENTRIES: u32 = 128;
 const COMPLETION_ENTRIES: u32 = 512;
 /// This many requests are submitted without waiting for the other tasks, so that the disks work while those run.
 const SUBMIT_EARLY_AT: usize = 8;
-/// A polling thread sleeps once it has had nothing to do for this long, which is the least that can be asked for.
-const POLLING_IDLE_MILLIS: u32 = 1;
 
-/// Who hands a ring's requests to the disks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Submitter {
-    Loop,
-    PollingThread,
-}
+// A ring's task keeps it for as long as its loop lasts. One that the kernel has refused is not asked for again.
+thread_local!(static OF_THIS_LOOP: RefCell<Result<Weak<Ring>, String>> = const { RefCell::new(Ok(Weak::new())) });
 
 pub struct Ring {
-    submitter: Submitter,
     uring: RefCell<IoUring>,
     operations: RefCell<Slab<Operation>>,
     /// The keys of the operations whose next call is not in the ring yet.
     unsubmitted: RefCell<Vec<usize>>,
     driver: Cell<Option<Waker>>,
-    read_buffers: Rc<ReadBuffers>,
+    pub read_buffers: ReadBuffers,
 }
 
 /// A request in flight. It owns all the memory that the kernel may touch, until the kernel says that it has finished.
@@ -66,18 +59,28 @@ enum Stage {
 }
 
 impl Ring {
-    pub fn start(submitter: Submitter, read_buffers: &Rc<ReadBuffers>) -> io::Result<Rc<Self>> {
-        let uring = new_uring(submitter)?;
+    pub fn of_this_loop() -> Result<Rc<Self>, String> {
+        OF_THIS_LOOP.with_borrow_mut(|known| {
+            if let Some(ring) = known.as_ref().map_err(String::clone)?.upgrade() {
+                return Ok(ring);
+            }
+            let started = Self::start().map_err(|error| error.to_string());
+            *known = started.as_ref().map(Rc::downgrade).map_err(String::clone);
+            started
+        })
+    }
+
+    fn start() -> io::Result<Rc<Self>> {
+        let uring = new_uring()?;
         let completed = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
         uring.submitter().register_eventfd(completed.as_raw_fd())?;
         let (uring, operations) = (RefCell::new(uring), RefCell::default());
         let ring = Rc::new(Self {
-            submitter,
             uring,
             operations,
             unsubmitted: RefCell::default(),
             driver: Cell::new(None),
-            read_buffers: read_buffers.clone(),
+            read_buffers: ReadBuffers::default(),
         });
 
         let events = EventLoop::current()?;
@@ -124,7 +127,8 @@ impl Ring {
             unsafe { submissions.push(&entry) }.expect("there is room for this many");
         }
         submissions.sync();
-        if let Some(flags) = self.reason_to_enter(&submissions) {
+        if must_enter(&submissions) {
+            let flags = EnterFlags::GETEVENTS;
             // SAFETY: the call passes no memory.
             let entered =
                 unsafe { submitter.enter::<libc::sigset_t>(submissions.len() as u32, 0, flags.bits(), None) };
@@ -155,20 +159,13 @@ impl Ring {
                 }
             }
         }
-        !unsubmitted.is_empty() || self.reason_to_enter(&submissions).is_some()
+        !unsubmitted.is_empty() || must_enter(&submissions)
     }
+}
 
-    /// Returns the flags for a system call, if the ring needs one.
-    fn reason_to_enter(&self, submissions: &SubmissionQueue<'_>) -> Option<EnterFlags> {
-        let has_completions = submissions.taskrun() || submissions.cq_overflow();
-        match self.submitter {
-            Submitter::Loop => (has_completions || !submissions.is_empty()).then_some(EnterFlags::GETEVENTS),
-            Submitter::PollingThread if !submissions.is_empty() && submissions.need_wakeup() => {
-                Some(EnterFlags::SQ_WAKEUP)
-            }
-            Submitter::PollingThread => has_completions.then_some(EnterFlags::GETEVENTS),
-        }
-    }
+/// Whether the ring needs a system call.
+fn must_enter(submissions: &SubmissionQueue<'_>) -> bool {
+    submissions.taskrun() || submissions.cq_overflow() || !submissions.is_empty()
 }
 
 impl TransferQueue for Ring {
@@ -181,7 +178,7 @@ impl TransferQueue for Ring {
         let Operation { request, stage: Stage::Finished(outcome), .. } = operations.remove(key) else {
             unreachable!("nobody polls what has been abandoned")
         };
-        Poll::Ready(outcome.map(|()| request.into_bytes(&self.read_buffers)))
+        Poll::Ready(outcome.map(|()| request.into_bytes_from(&self.read_buffers)))
     }
 
     fn abandon(&self, key: usize) {
@@ -226,24 +223,17 @@ impl Operation {
     }
 }
 
-fn new_uring(submitter: Submitter) -> io::Result<IoUring> {
+fn new_uring() -> io::Result<IoUring> {
     let mut plain = IoUring::builder();
     plain.setup_cqsize(COMPLETION_ENTRIES);
-    let uring = match submitter {
-        Submitter::PollingThread => plain.setup_sqpoll(POLLING_IDLE_MILLIS).build(SUBMISSION_ENTRIES)?,
-        Submitter::Loop => {
-            // Since Linux 6.1, completions can wait until the loop asks for them, so that they do not interrupt it.
-            let mut deferring = plain.clone();
-            deferring.setup_single_issuer().setup_defer_taskrun().setup_taskrun_flag();
-            deferring.build(SUBMISSION_ENTRIES).or_else(|_| plain.build(SUBMISSION_ENTRIES))?
-        }
-    };
-    // Before Linux 5.11, a polling thread could use only files that had been registered with it.
-    let can_use_files = submitter == Submitter::Loop || uring.params().is_feature_sqpoll_nonfixed();
+    // Since Linux 6.1, completions can wait until the loop asks for them, so that they do not interrupt it.
+    let mut deferring = plain.clone();
+    deferring.setup_single_issuer().setup_defer_taskrun().setup_taskrun_flag();
+    let uring = deferring.build(SUBMISSION_ENTRIES).or_else(|_| plain.build(SUBMISSION_ENTRIES))?;
 
     let mut probe = Probe::new();
     uring.submitter().register_probe(&mut probe)?;
-    if !probe.is_supported(opcode::Read::CODE) || !uring.params().is_feature_nodrop() || !can_use_files {
+    if !probe.is_supported(opcode::Read::CODE) || !uring.params().is_feature_nodrop() {
         return Err(io::Error::other("this kernel's io_uring is too old"));
     }
     // A filter of system calls may allow a ring, and still refuse to run it.

@@ -12,9 +12,9 @@ const SIZE: u64 = 64 << 20;
 
 fn with_each_engine(test: impl AsyncFn(Rc<dyn Devices>, &Path)) {
     for root in [std::env::temp_dir(), "/dev/shm".into()] {
-        for engine in [IoEngine::Uring { io_threads: 1 }, IoEngine::ThreadPool] {
+        for engine in [IoEngine::Uring, IoEngine::ThreadPool] {
             let scratch = tempfile::tempdir_in(&root).unwrap();
-            crate::run(async |host| test(devices(&host, engine), scratch.path()).await).unwrap();
+            crate::run(async |_| test(devices(engine), scratch.path()).await).unwrap();
         }
     }
 }
@@ -65,29 +65,22 @@ fn more_requests_than_the_ring_holds_all_complete_even_if_their_futures_are_drop
 }
 
 #[test]
-fn requests_that_are_handed_to_another_thread_get_their_own_bytes() {
-    let scratch = tempfile::tempdir().unwrap();
-    let test = async |_| {
-        let device = Arc::new(open::open(&scratch.path().join("disk"), Some(SIZE)).unwrap());
-        let ring = Ring::start(Submitter::PollingThread, &Rc::default()).unwrap();
-        let round_trips = (0..1000).map(async |number| {
-            let offset = number * PAGE_BYTES as u64;
-            let parts = [page(number as u8)].into();
-            ring.push(device.clone(), Request::Write { offset, parts, durability: Durability::AtNextSync })
-                .await?;
-            let read = Request::Read {
-                offset,
-                bytes: PAGE_BYTES,
-                into: aligned_buffer(PAGE_BYTES),
-                wanted: Wanted::All,
-                is_file: true,
-            };
-            assert_eq!(ring.push(device.clone(), read).await?, page(number as u8));
-            io::Result::Ok(())
-        });
-        try_join_all(round_trips).await.unwrap();
-    };
-    crate::run(test).unwrap();
+fn reads_that_other_threads_make_get_their_own_bytes_and_leave_the_device_free() {
+    with_each_engine(async |devices, scratch| {
+        let device = create(&*devices, scratch).await.unwrap();
+        let pages = Vec::from_iter((0..1000).map(|number| page(number as u8)));
+        let whole = pages.concat();
+        device.write(0, pages, Durability::AtNextSync).await.unwrap();
+        let shared = device.share().unwrap();
+        let read_all = async |_| {
+            let offsets = || (0..whole.len() - 4112).step_by(4112);
+            let found = try_join_all(offsets().map(|offset| shared.read(offset as u64, 4112))).await.unwrap();
+            assert!(offsets().zip(found).all(|(offset, found)| found == whole[offset..][..4112]));
+        };
+        std::thread::scope(|scope| (0..2).for_each(|_| _ = scope.spawn(|| crate::run(read_all).unwrap())));
+        drop((device, shared));
+        create(&*devices, scratch).await.unwrap();
+    });
 }
 
 #[test]
@@ -108,8 +101,8 @@ fn a_file_takes_space_only_as_it_is_written_and_is_sized_by_its_length() {
 #[test]
 fn a_device_that_is_in_use_or_missing_is_refused() {
     let scratch = tempfile::tempdir().unwrap();
-    let test = async |host| {
-        let devices = devices(&host, IoEngine::ThreadPool);
+    let test = async |_| {
+        let devices = devices(IoEngine::ThreadPool);
         let _first = create(&*devices, scratch.path()).await.unwrap();
         let kind = |outcome: io::Result<_>| outcome.err().map(|error| error.kind());
         assert_eq!(kind(create(&*devices, scratch.path()).await), Some(io::ErrorKind::ResourceBusy));

@@ -1,8 +1,8 @@
 //! Lends a node's connections to as many other threads as their load needs.
 //!
 //! Sockets and TLS take more of a read's time than the store does, and they need none of its state. But a hand-over
-//! costs two wake-ups, so a node that is not busy keeps its connections, and starts no thread. One that lends them
-//! also leaves the checks of all but short reads to other threads.
+//! costs two wake-ups, so a node that is not busy keeps its connections, and starts no thread. A thread that has a connection
+//! also makes and checks the reads that it asks for, so their bytes never cross to another core.
 
 mod pipe;
 mod staffing;
@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use weir_device::Reader;
 use weir_host::net::{Detached, Stream};
 use weir_host::{Host, Instant, Remote};
 
@@ -28,7 +29,9 @@ const CALL_BYTES: usize = 12 << 10;
 pub struct Connections {
     host: Host,
     most_threads: Cell<usize>,
-    threads: RefCell<Vec<Remote<Borrower>>>,
+    threads: RefCell<Vec<(Remote<Borrower>, Rc<Reader>)>>,
+    /// The thread that has the connection which was read last. Any would do, so a wrong guess only costs time.
+    last_reader: RefCell<Option<Rc<Reader>>>,
     /// How many of the threads are in use. The others sleep.
     borrowers: Cell<usize>,
     next_thread: Cell<usize>,
@@ -54,6 +57,7 @@ impl Connections {
             host,
             most_threads,
             threads,
+            last_reader: RefCell::default(),
             borrowers,
             next_thread,
             borrowed_nanos,
@@ -68,6 +72,11 @@ impl Connections {
 
     pub fn note_call(&self) {
         self.note_traffic(CALL_BYTES);
+    }
+
+    /// Returns the thread that should make the reads of the call which is being handled, unless this one should.
+    pub fn reader(&self) -> Option<Rc<Reader>> {
+        self.last_reader.borrow().clone()
     }
 
     fn note_traffic(&self, bytes: usize) {
@@ -100,11 +109,14 @@ impl Connections {
         let mut threads = self.threads.borrow_mut();
         while threads.len() < wanted.min(self.most_threads.get()) {
             let borrowed_nanos = self.borrowed_nanos.clone();
+            let (reader, reading) = Reader::new(&self.host);
             let make = |host: &Host| {
+                let own = host.clone();
+                host.spawn(async move { reading.run(&own).await });
                 Rc::new(Borrower { host: host.clone(), borrowed_nanos, reported: Cell::default() })
             };
             match self.host.start_thread("connections", make) {
-                Ok(thread) => threads.push(thread),
+                Ok(thread) => threads.push((thread, reader)),
                 Err(_) => self.most_threads.set(threads.len()),
             }
         }
@@ -113,18 +125,19 @@ impl Connections {
     }
 
     /// There must be a borrower.
-    fn lend(&self, stream: Detached) -> Pipe {
+    fn lend(&self, stream: Detached) -> (Pipe, Rc<Reader>) {
         self.next_thread.update(|last| (last + 1) % self.borrowers.get());
         let pipe = Pipe::default();
         let lent = pipe.clone();
-        self.threads.borrow()[self.next_thread.get()].send(move |borrower| {
+        let (thread, reader) = &self.threads.borrow()[self.next_thread.get()];
+        thread.send(move |borrower| {
             let borrower = borrower.clone();
             borrower
                 .host
                 .clone()
                 .spawn(async move { lent.carry(&borrower.host, stream, || borrower.report()).await });
         });
-        pipe
+        (pipe, reader.clone())
     }
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::future::{Either, select};
-use weir_host::Host;
 use weir_host::net::{Detached, Stream};
+use weir_host::{Host, MAX_INLINE_BYTES};
 
 /// Linux accepts no more buffers than this in one system call.
 const MAX_PARTS: usize = 1024;
@@ -162,8 +162,7 @@ impl Pipe {
         }
         let mut written = 0;
         while !unwritten.is_empty()
-            && let Poll::Ready(bytes) =
-                stream.poll_write_shared(cx, &unwritten[..unwritten.len().min(MAX_PARTS)])?
+            && let Poll::Ready(bytes) = stream.poll_write_shared(cx, next_write(unwritten))?
         {
             written += bytes;
             drop_first(unwritten, bytes);
@@ -176,6 +175,16 @@ impl Pipe {
         wake_after(state, [writer]);
         if is_done { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
+}
+
+/// Returns no more than this thread sends itself, unless one part is more. Another would have to fetch the bytes from this core.
+fn next_write(parts: &[Bytes]) -> &[Bytes] {
+    let mut bytes = 0;
+    let fits = |part: &&Bytes| {
+        bytes += part.len();
+        bytes <= MAX_INLINE_BYTES
+    };
+    &parts[..parts.iter().take(MAX_PARTS).take_while(fits).count().max(1)]
 }
 
 fn drop_first(parts: &mut Vec<Bytes>, mut bytes: usize) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::Either;
 use weir_core::Identity;
+use weir_device::Reader;
 use weir_host::net::{Detached, Stream};
 use weir_host::{Instant, MAX_INLINE_BYTES};
 
@@ -35,7 +36,7 @@ pub struct LendableStream {
 
 enum Place {
     Here(Rc<dyn Stream>),
-    Lent(Pipe),
+    Lent(Pipe, Rc<Reader>),
     Lost,
 }
 
@@ -59,7 +60,8 @@ impl LendableStream {
         let Place::Here(stream) = self.leave_place() else {
             unreachable!("only a stream that is here is lent")
         };
-        self.place.replace(Place::Lent(self.connections.lend(stream.detach()?)));
+        let (pipe, reader) = self.connections.lend(stream.detach()?);
+        self.place.replace(Place::Lent(pipe, reader));
         Ok(())
     }
 
@@ -101,10 +103,13 @@ impl LendableStream {
         }
         let wants_back = !should_be_lent || self.lent_among.get() != borrowers;
         loop {
+            let reader =
+                if let Place::Lent(_, reader) = &*self.place.borrow() { Some(reader.clone()) } else { None };
+            self.connections.last_reader.replace(reader);
             let returned = match &*self.place.borrow() {
                 Place::Here(stream) => return read(&**stream, cx, into),
                 Place::Lost => return Poll::Ready(Ok(0)),
-                Place::Lent(pipe) => match ready!(pipe.poll_read(cx, into, wants_back)) {
+                Place::Lent(pipe, _) => match ready!(pipe.poll_read(cx, into, wants_back)) {
                     Either::Left(bytes) => return Poll::Ready(Ok(bytes)),
                     Either::Right(returned) => returned,
                 },
@@ -144,14 +149,14 @@ impl Stream for LendableStream {
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
         let returned =
-            if let Place::Lent(pipe) = &*self.place.borrow() { pipe.take_returned() } else { None };
+            if let Place::Lent(pipe, _) = &*self.place.borrow() { pipe.take_returned() } else { None };
         if let Some((stream, unread)) = returned {
             self.unread.replace(unread);
             self.take_back(Ok(stream))?;
         }
         let written = match &*self.place.borrow() {
             Place::Here(stream) => stream.poll_write_shared(cx, parts),
-            Place::Lent(pipe) => pipe.poll_write(cx, parts),
+            Place::Lent(pipe, _) => pipe.poll_write(cx, parts),
             Place::Lost => Poll::Ready(Err(io::ErrorKind::BrokenPipe.into())),
         };
         if written.is_pending() {
@@ -169,7 +174,7 @@ impl Stream for LendableStream {
     fn peer_has_closed(&self) -> bool {
         match &*self.place.borrow() {
             Place::Here(stream) => stream.peer_has_closed(),
-            Place::Lent(_) => false,
+            Place::Lent(..) => false,
             Place::Lost => true,
         }
     }
@@ -177,7 +182,7 @@ impl Stream for LendableStream {
     fn close(&self) {
         match &*self.place.borrow() {
             Place::Here(stream) => stream.close(),
-            Place::Lent(pipe) => pipe.close(),
+            Place::Lent(pipe, _) => pipe.close(),
             Place::Lost => {}
         }
     }
@@ -197,7 +202,7 @@ impl Stream for LendableStream {
 
 impl Drop for LendableStream {
     fn drop(&mut self) {
-        if let Place::Lent(pipe) = self.place.get_mut() {
+        if let Place::Lent(pipe, _) = self.place.get_mut() {
             pipe.close();
         }
     }

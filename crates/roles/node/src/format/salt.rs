@@ -78,7 +78,8 @@ impl Mask {
     /// Returns the body and the checksum of each slot in `runs`, with this mask in place of the one that they have `now`. Only the
     /// checksums are new, so the runs can be shared with other writes.
     pub fn in_place_of(self, now: Option<Mask>, first: u32, runs: &[Bytes]) -> Vec<[Bytes; 2]> {
-        let slots = || runs.iter().flat_map(|run| (0..run.len()).step_by(SLOT_BYTES).map(move |at| (run, at)));
+        let slots =
+            || runs.iter().flat_map(|run| (0..run.len()).step_by(SLOT_BYTES).map(move |at| (run, at)));
         let mut sums = Vec::with_capacity(4 * slots().count());
         for (index, (run, at)) in (first..).zip(slots()) {
             let of = |mask: Mask| mask.0.wrapping_add(index);

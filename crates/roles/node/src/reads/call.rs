@@ -1,9 +1,12 @@
 //! A call that waits for its parts, and its reply.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use futures::channel::oneshot;
 use smallvec::SmallVec;
 use weir_core::slot;
+use weir_device::Reader;
 use weir_host::Instant;
 use weir_rpc::Responder;
 use weir_wire::node::{Class, Gather, NodeError, Read, Served};
@@ -25,6 +28,8 @@ pub struct Place {
 }
 
 pub struct Call {
+    /// The thread that has the caller's connection, unless this one has.
+    pub reader: Option<Rc<Reader>>,
     answer: Answer,
     class: Class,
     arrived: Instant,
@@ -52,9 +57,9 @@ impl Answer {
 }
 
 impl Call {
-    pub fn new(answer: Answer, class: Class, arrived: Instant) -> Self {
+    pub fn new(answer: Answer, class: Class, arrived: Instant, reader: Option<Rc<Reader>>) -> Self {
         let (places, first_error, slots, hits, misses) = Default::default();
-        Self { answer, class, arrived, places, waits: 1, first_error, slots, hits, misses }
+        Self { reader, answer, class, arrived, places, waits: 1, first_error, slots, hits, misses }
     }
 
     /// Counts one of its reads.

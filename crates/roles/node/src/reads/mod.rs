@@ -5,6 +5,8 @@
 //! gets a task: a seek, a wait for another read's promotion, and a part that has failed, which the store reads again to
 //! decide what that means.
 //!
+//! While another thread has the caller's connection, that thread reads and checks the parts, and this one never touches their bytes.
+//!
 //! Reads take no locks. A slot that is evicted or moved while it is being read fails its checksum, and is read again.
 
 mod call;
@@ -16,7 +18,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use slab::Slab;
@@ -24,8 +26,8 @@ use smallvec::SmallVec;
 use weir_cache::Run;
 use weir_core::PieceId;
 use weir_core::slot::{self, MAX_STORED_SLOTS, bytes_of};
-use weir_device::{Arrivals, Device, Priority};
-use weir_host::{Host, Instant};
+use weir_device::{Arrival, Arrivals, Check, Device, Priority, Reader};
+use weir_host::Host;
 use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError, Read};
 
 pub use self::call::Answer;
@@ -33,6 +35,7 @@ use self::call::{Call, Place};
 use self::lookup::Found;
 use self::promotion::Fetch;
 use crate::cache::{FlashCache, Shard};
+use crate::format::Mask;
 use crate::store::{Admitted, Store};
 
 pub struct Reads {
@@ -89,12 +92,18 @@ impl Reads {
     /// Returns the slots in one buffer, for a caller that looks into them.
     pub async fn read(self: Rc<Self>, store: Rc<Store>, read: Read) -> Result<Vec<u8>, NodeError> {
         let (done, slots) = oneshot::channel();
-        self.serve(&store, &[read], Answer::Task(done));
+        self.serve(&store, &[read], Answer::Task(done), None);
         slots.await.unwrap_or(Err(NodeError::DiskFailed))
     }
 
     /// Answers with the slots of all the reads in order, or with the error of the first that fails.
-    pub fn serve(self: &Rc<Self>, store: &Rc<Store>, reads: &[Read], answer: Answer) {
+    pub fn serve(
+        self: &Rc<Self>,
+        store: &Rc<Store>,
+        reads: &[Read],
+        answer: Answer,
+        reader: Option<Rc<Reader>>,
+    ) {
         if !are_valid(reads, &answer) {
             return answer.refuse(NodeError::Invalid);
         }
@@ -102,25 +111,20 @@ impl Reads {
         let found: SmallVec<[_; 1]> = reads.iter().map(|&read| Found::in_cache(&self.cache, read)).collect();
         let arrived = self.host.recently();
         if !found.iter().any(|found| found.awaits_fill(store)) {
-            return self.start(store, found, answer, arrived);
+            return self.start(store, found, Call::new(answer, reads[0].class, arrived, reader));
         }
         let (this, store) = (self.clone(), store.clone());
+        let call = Call::new(answer, reads[0].class, arrived, reader);
         self.host.spawn(async move {
             let mut found = found;
             join_all(found.iter_mut().map(|found| found.wait_for_fill(&this.host, &store))).await;
             found.iter_mut().for_each(Found::look_again);
-            this.start(&store, found, answer, arrived);
+            this.start(&store, found, call);
         });
     }
 
-    fn start(
-        self: &Rc<Self>,
-        store: &Rc<Store>,
-        found: SmallVec<[Found; 1]>,
-        answer: Answer,
-        arrived: Instant,
-    ) {
-        let call = self.calls.borrow_mut().insert(Call::new(answer, found[0].read.class, arrived));
+    fn start(self: &Rc<Self>, store: &Rc<Store>, found: SmallVec<[Found; 1]>, call: Call) {
+        let call = self.calls.borrow_mut().insert(call);
         let (reads, mut misses) = (found.len(), Vec::new());
         for Found { read, shard, runs, has_waited } in found {
             // If a read that has waited still needs the spindle, its slots are so hot that more clients ask for them the
@@ -177,7 +181,8 @@ impl Reads {
             Ok(_admitted) => {
                 let part =
                     Part { place, store: store.clone(), piece: read.piece, slots, who, cached, _admitted };
-                let ticket = self.arrivals.ticket(self.parts.borrow_mut().insert(part));
+                let reader = self.calls.borrow()[call].reader.clone().map(|reader| (reader, part.check()));
+                let ticket = self.arrivals.ticket(self.parts.borrow_mut().insert(part), reader);
                 device.start_read(who, offset, bytes_of(count) as usize, ticket);
             }
             Err(busy) => self.fill_place(place, Err(busy)),
@@ -185,26 +190,30 @@ impl Reads {
     }
 
     fn finish_arrived(self: &Rc<Self>) {
-        while let Some((key, bytes)) = self.arrivals.pop() {
+        while let Some((key, arrival)) = self.arrivals.pop() {
             let part = self.parts.borrow_mut().remove(key);
-            match bytes {
-                Some(bytes) if bytes.len() > self.host.most_inline_bytes() => {
-                    let (this, check) = (self.clone(), part.check());
+            match arrival {
+                Arrival::Failed => self.read_again(part),
+                Arrival::Checked(bytes) => self.finish_part(part, Some(bytes.freeze())),
+                Arrival::Unchecked(mut bytes) => {
+                    let (length, check) = (bytes.len(), part.check());
+                    let mut checked =
+                        move || check.passes(&mut bytes).then(|| std::mem::take(&mut bytes).freeze());
+                    if length <= self.host.most_inline_bytes() {
+                        self.finish_part(part, checked());
+                        continue;
+                    }
+                    let this = self.clone();
                     self.host.spawn(async move {
-                        let slots = this.host.offload_if_large(bytes.len(), || check(bytes)).await;
-                        this.finish_part(part, slots);
+                        this.finish_part(part, this.host.offload_if_large(length, checked).await);
                     });
-                }
-                bytes => {
-                    let slots = bytes.and_then(part.check());
-                    self.finish_part(part, slots);
                 }
             }
         }
     }
 
     fn finish_part(self: &Rc<Self>, part: Part, slots: Option<Bytes>) {
-        match slots {
+        match slots.filter(|slots| slots.len() as u64 == bytes_of(part.slots.len() as u32)) {
             Some(slots) => self.fill_place(part.place, Ok(slots)),
             None => self.read_again(part),
         }
@@ -237,16 +246,16 @@ impl Reads {
 }
 
 impl Part {
-    /// The check may run on any thread. It returns the plain slots, if they are the ones that were wanted.
-    fn check(&self) -> impl FnOnce(BytesMut) -> Option<Bytes> + Send + use<> {
+    /// The check leaves plain slots, and passes if they are the ones that were wanted.
+    fn check(&self) -> Check {
         let mask = match &self.cached {
             Some((shard, _)) => shard.mask_of(self.piece),
             None => self.store.salt().mask_of(self.piece),
         };
-        let slots = self.slots.clone();
-        move |mut bytes| {
-            mask.toggle(slots.start, &mut bytes);
-            slot::are_intact(&bytes, slots.len() as u32).then(|| bytes.freeze())
-        }
+        let test = |key, slots: &mut [u8]| {
+            Mask(key).toggle(0, slots);
+            slot::first_damaged(slots).is_none()
+        };
+        Check { test, key: mask.0.wrapping_add(self.slots.start) }
     }
 }

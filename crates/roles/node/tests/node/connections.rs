@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_core::{Heat, PieceId};
 use weir_node::Config;
 use weir_rpc::Link;
-use weir_wire::node::{Class, Read};
+use weir_wire::node::{Class, NodeError, Read};
 
 use crate::rig::*;
 
@@ -38,6 +38,30 @@ fn calls_are_answered_rightly_while_their_connection_moves_between_threads() {
         }
         (0..length / 500).for_each(|nth| rig.read(2, nth * 500..nth * 500 + 500).unwrap());
         assert_eq!(rig.process.threads(), 1 + threads, "seed {seed}: no connection was lent");
+    }
+}
+
+#[test]
+fn a_thread_that_has_a_connection_passes_no_slot_that_is_damaged_or_has_moved() {
+    for seed in 0..10 {
+        let rig = Rig::new(seed, Config { connection_threads: 2, ..config(256, 8 << 10, seed % 2 == 0) });
+        rig.put(1, 40).unwrap();
+        // A slow disk that answers as quickly as this one is read like flash.
+        (0..200).for_each(|nth| rig.read(1, nth * 7 % 40..nth * 7 % 40 + 1).unwrap());
+        rig.flip("slow", 1, 5);
+        rig.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+        for round in 0..150 {
+            // The journal is much shorter than this piece, so its slots move while they are being read.
+            let (end, heat) = (20 * (round + 1), Heat::KEPT);
+            rig.wait(rig.send_append(2, 3000, end - 20..end, heat)).unwrap();
+            (0..8).for_each(|nth| {
+                rig.read(2, end.saturating_sub(9 + 30 * nth)..end.saturating_sub(30 * nth)).unwrap()
+            });
+            assert_eq!(rig.read(1, 3..8), Err(NodeError::Damaged { at: 5 }), "seed {seed}");
+            rig.read(1, 6..20).unwrap();
+            rig.world.run_for(Duration::from_millis(20));
+        }
+        assert_eq!(rig.process.threads(), 3, "seed {seed}: no connection was lent");
     }
 }
 

@@ -3,11 +3,13 @@
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
-use weir_host::device::{BlockDevice, Completion, Devices, Durability, Transfer};
+use send_wrapper::SendWrapper;
+use weir_host::device::{BlockDevice, Completion, Devices, Durability, SharedDevice, Transfer};
 
 use super::contents::{Contents, PAGE_BYTES, Page, SECTOR_BYTES, paginate};
 use super::{Drive, Drives, Presence, Reads};
@@ -128,6 +130,15 @@ impl Handle {
     }
 }
 
+/// All simulated threads are one real thread, which the wrapper checks.
+struct SharedHandle(SendWrapper<Handle>);
+
+impl SharedDevice for SharedHandle {
+    fn read(&self, offset: u64, bytes: usize) -> Transfer {
+        self.0.read(offset, bytes)
+    }
+}
+
 impl BlockDevice for Handle {
     fn size_bytes(&self) -> u64 {
         self.drive.size_bytes()
@@ -141,6 +152,10 @@ impl BlockDevice for Handle {
         let is_other =
             self.drives.get(path).is_some_and(|drive| !Rc::ptr_eq(&drive.at_its_path().0, &self.drive.0));
         Box::pin(std::future::ready(Ok(is_other)))
+    }
+
+    fn share(&self) -> Option<Arc<dyn SharedDevice>> {
+        Some(Arc::new(SharedHandle(SendWrapper::new(self.clone()))))
     }
 
     fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
