@@ -35,6 +35,10 @@ impl Unsaved {
         self.dirty.get(&spindle).map_or(0, BTreeSet::len)
     }
 
+    pub fn all_dirty_records(&self) -> usize {
+        self.dirty.values().map(BTreeSet::len).sum()
+    }
+
     pub fn all_dirty(&self) -> impl Iterator<Item = (PieceId, DeviceId)> {
         let sets = self.dirty.iter().chain(&self.checkpointing);
         sets.flat_map(|(&spindle, pieces)| pieces.iter().map(move |&piece| (piece, spindle)))

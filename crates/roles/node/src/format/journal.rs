@@ -16,6 +16,9 @@ use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Mismatch, Salt,
 /// run.
 const USUAL_CHANGE_BYTES: usize = 45;
 const USUAL_RUN_BYTES: usize = 16;
+/// Next to none are shorter than this.
+const LEAST_CHANGE_BYTES: usize = 20;
+const LEAST_RUN_BYTES: usize = 6;
 const MAX_SCANNED_BYTES: u64 = 512 << 20;
 
 /// Where a journal slot lies on its device.
@@ -260,6 +263,12 @@ impl SegmentContents {
     pub fn fills_summary(&self, geometry: &FlashGeometry) -> bool {
         let usual_bytes = self.changes.len() * USUAL_CHANGE_BYTES + self.runs.len() * USUAL_RUN_BYTES;
         geometry.journal_bytes() > MAX_SCANNED_BYTES && 2 * usual_bytes > geometry.summary_bytes / 4 * 3
+    }
+
+    /// Whether a summary is worth encoding. The segments of a small journal often have far too much for theirs.
+    pub fn may_fit_summary(&self, geometry: &FlashGeometry) -> bool {
+        2 * (self.changes.len() * LEAST_CHANGE_BYTES + self.runs.len() * LEAST_RUN_BYTES)
+            < geometry.summary_bytes
     }
 
     /// Whether every run lies within the segment. A summary that has been read is used only if so.

@@ -19,6 +19,10 @@ use crate::store::append::StagedCall;
 use crate::store::disk::Disk;
 use crate::store::health::zeros;
 
+/// To tell each device the journal's fill after every commit would touch more memory than the commit does.
+const NOTABLE_CHANGE_OF_FILL: f32 = 0.04;
+const FILL_IS_TOLD_EVERY: Duration = Duration::from_millis(50);
+
 impl Store {
     pub(super) fn apply(&self, journal: &Rc<Disk>, frames: &[EncodedFrame], contents: Contents) {
         if let Some(JournalHeader { sequence, metadata_versions, .. }) =
@@ -124,13 +128,14 @@ impl Store {
         {
             self.commits.ask();
         }
-        let (disks, fill) = (self.disks.borrow(), segments.fill());
-        let dirty_records: usize = disks.iter().map(|disk| catalog.unsaved.dirty_records(disk.id)).sum();
-        for disk in disks.iter() {
-            disk.device.iter().for_each(|device| device.set_journal_fill(fill.min(1.0)));
-            if dirty_records > segments.max_records() {
-                disk.ask_for_checkpoint();
-            }
+        let (disks, fill, now) = (self.disks.borrow(), segments.fill().min(1.0), self.host.recently());
+        let (told_fill, told_at) = self.commits.told_fill.get();
+        if (fill - told_fill).abs() >= NOTABLE_CHANGE_OF_FILL || now - told_at >= FILL_IS_TOLD_EVERY {
+            self.commits.told_fill.set((fill, now));
+            disks.iter().flat_map(|disk| &disk.device).for_each(|device| device.set_journal_fill(fill));
+        }
+        if catalog.unsaved.all_dirty_records() > segments.max_records() {
+            disks.iter().for_each(|disk| disk.ask_for_checkpoint());
         }
         self.host.note_streams(Streams::equally_busy(catalog.backlog.pieces()));
         drop((catalog, disks));
@@ -149,7 +154,8 @@ impl Store {
 
     /// Returns whether the summary has room. Nobody waits for it, and recovery scans a segment that lacks one.
     fn write_summary(&self, journal: &Rc<Disk>, segment: u32, contents: &SegmentContents) -> bool {
-        let Some(geometry) = journal.flash_geometry().filter(|geometry| geometry.summary_bytes > 0) else {
+        let Some(geometry) = journal.flash_geometry().filter(|geometry| contents.may_fit_summary(geometry))
+        else {
             return false;
         };
         let (journal, summary) = (journal.clone(), Frames(journal.id).encode(contents));

@@ -71,6 +71,8 @@ pub struct Commits {
     /// Whether new frames are marked by the secret of the journal's device.
     uses_secret: Cell<bool>,
     receipts: Receipts,
+    /// The journal's fill as the devices know it, and since when.
+    told_fill: Cell<(f32, Instant)>,
 }
 
 /// The last destaged slot of a piece, which must be in the journal while its last page is written again.
