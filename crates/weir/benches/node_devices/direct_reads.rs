@@ -68,6 +68,11 @@ impl Args {
         self.node_cores.iter().try_for_each(|cores| rig.confine_to(cores))?;
         let host = &host_for(host, authority.as_ref(), Role::Gateway)?;
         rig.fill(host, self.data.0).await?;
+        // From short reads the node learns that its slow disk does not seek, and then reads it as it does flash.
+        let (link, mut rng) = (Link::new(host, &rig.address), host.rng());
+        for _ in 0..1000 {
+            read_anywhere(&link, rig.pieces, 1, Class::Client, &mut rng).await?;
+        }
         // fio gets a file of its own, because it would read the holes of the node's without going to the disk.
         if !self.without_fio {
             run_fio(
