@@ -92,6 +92,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-durable-step](one-durable-step.md): twin frames in place of the receipt, and three older holes that their tests found
 - [peak-tail](peak-tail.md): slow reads and writes sorted by cause, a larger read cache, and scheduler settings that did not help
 - [peak](peak.md): why reads were slow at the main job's peak, and what each remedy gave
+- [reads-on-borrowed-threads](reads-on-borrowed-threads.md): why bytes should not cross cores, 4.7 GB/s and 325,000 reads a second from one node, and what is left of a node's cost in the main job
 - [rewarming](rewarming.md): bringing an absent node's hot blocks back to flash, and where slow reads come from
 - [second-flash-copy](second-flash-copy.md): a standing second flash copy of the hottest slots was built, spared hardly a slow read after a loss, and was taken out
 - [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained

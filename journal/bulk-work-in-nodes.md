@@ -68,7 +68,7 @@ The scenario of a guest beside a backup had failed 15 of 48 shifts of its seed. 
 
 The store's thread was full at 3 GB/s, although other threads had its sockets, because it read and checked every byte. A node that lends its connections now hands off reads and checks from 32 KiB on.
 
-These figures are still to be measured on a quiet machine.
+[A later entry](reads-on-borrowed-threads.md) has the figures, and the design that followed.
 
 | Design | Verdict |
 |---|---|
