@@ -37,3 +37,16 @@ A volume of class `never` sends no hints, so nothing of it is cached. The slots 
 Its owner goes round its map at least every 15 minutes, and asks the nodes to keep what is live. A mark that is not renewed lapses within an hour. When a node
 goes away, or anything is found missing, the owner hurries round and has the missing slots fetched. Only the first copy is kept, and not the nearest, so that the volume is spread over all flash. So until then a lost node's part
 is decoded from spindles. The controller gives such a volume an owner even while it has no client.
+
+## Promises that ended without an owner
+
+An independent check on real processes had volumes of 72 MiB in 192 MiB of flash. A new `always` volume missed 11% of its reads after an earlier one had been deleted, 10% after one had lost its class while its gateway
+restarted, and 63% after a rollback. Only an owner that saw the class change took its marks back. Others lasted for an hour, in room that the controller had already promised again.
+
+| Option | Verdict |
+|---|---|
+| A new kept slot evicts the one with the oldest mark | Marks are renewed once in 15 minutes, so the oldest may well be live. And dead marks would still take the other volumes' half |
+| Each of the three events releases its marks | A fourth would be forgotten, as a deleted clone's marks on its template were |
+| **Nodes name the pieces that they keep, and the controller answers which lie in the lineage of no such volume** | Chosen. It replaces the owner's release, and needs no state that a failover could lose |
+
+It takes one round of a node's heartbeats, at 640 pieces a second. Lapsing remains for a dead slot in a live piece, whose invalidation was lost.

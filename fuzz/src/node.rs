@@ -75,6 +75,7 @@ pub fn start_alone(
                 reconciled: true,
                 is_provisional: Default::default(),
                 confirms_blank_files: Default::default(),
+                released: Default::default(),
             })));
         }
     }));

@@ -267,11 +267,27 @@ impl Cache {
     /// Makes a piece's slots the first to be evicted, because another piece is about to replace it.
     pub fn demote(&mut self, piece: PieceId) {
         self.probes.forget(piece, 0..u32::MAX);
+        self.demote_runs(piece, true);
+    }
+
+    /// Does the same for those of its slots that are kept.
+    pub fn release(&mut self, piece: PieceId) {
+        self.demote_runs(piece, false);
+    }
+
+    /// Whether some of a piece's slots are kept, or have been since it was last released.
+    pub fn may_keep(&self, piece: PieceId) -> bool {
+        self.index.may_keep(piece)
+    }
+
+    fn demote_runs(&mut self, piece: PieceId, all: bool) {
         let lowest = Priority::new(LOWEST_LEVEL, self.clock.now);
-        self.index.update(piece, 0..u32::MAX, |run| {
-            run.origin = if run.origin == Origin::Kept { Origin::Read } else { run.origin };
-            run.priority = lowest;
-            self.victims.demote(*run);
+        self.index.stop_keeping(piece, |run| {
+            if all || run.origin == Origin::Kept {
+                run.origin = if run.origin == Origin::Kept { Origin::Read } else { run.origin };
+                run.priority = lowest;
+                self.victims.demote(*run);
+            }
         });
     }
 

@@ -142,7 +142,14 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
         let mut is_confirmed = false;
         match controllers.try_each(&heartbeat, REPLY_TIMEOUT).await {
             Ok(Ok(heartbeat_reply)) => {
-                store.heartbeat_reply(heartbeat_reply, &heartbeat);
+                if store.heartbeat_reply(&heartbeat_reply, &heartbeat) {
+                    heartbeat_reply
+                        .released
+                        .get()
+                        .into_iter()
+                        .flatten()
+                        .for_each(|&it| node.cache.release(it));
+                }
                 counted_until = heartbeat.cached_pieces.get().and_then(|it| it.until).unwrap_or_default();
                 node.accepted.set(Some((heartbeat.disk, heartbeat_reply.metadata_version.store)));
                 node.worker.keep_to_cell_of(heartbeat_reply.metadata_version.store);

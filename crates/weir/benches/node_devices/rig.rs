@@ -73,6 +73,7 @@ impl Rig {
                     reconciled: true,
                     is_provisional: Default::default(),
                     confirms_blank_files: Default::default(),
+                    released: Default::default(),
                 })));
             }
         };

@@ -112,6 +112,18 @@ impl Index {
         })
     }
 
+    pub fn may_keep(&self, piece: PieceId) -> bool {
+        self.positions.overlapping(piece, &(0..u32::MAX)).any(|(_, position)| self.windows[position].may_keep)
+    }
+
+    /// Applies `change` to each of a piece's runs, after which none may be kept.
+    pub fn stop_keeping(&mut self, piece: PieceId, change: impl FnMut(&mut Run)) {
+        self.update(piece, 0..u32::MAX, change);
+        for (_, position) in self.positions.overlapping(piece, &(0..u32::MAX)) {
+            self.windows[position].may_keep = false;
+        }
+    }
+
     /// Finds an address for as many of `like`'s slots as fit together. There must be a free slot.
     pub fn place(&mut self, like: Run) -> Run {
         let slots = like.slots.min(MAX_RUN_SLOTS).min(WINDOW_SLOTS - like.first % WINDOW_SLOTS);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::chunked::Chunked;
-use crate::run::{Key, Packed, Run, WINDOW_SLOTS};
+use crate::run::{Key, Origin, Packed, Run, WINDOW_SLOTS};
 
 pub struct Window {
     /// The window's piece and its first slot.
@@ -13,6 +13,8 @@ pub struct Window {
     span: u32,
     /// The slots of all its runs.
     pub slots: u32,
+    /// Whether it has had a kept run since this was last cleared.
+    pub may_keep: bool,
 }
 
 impl Window {
@@ -21,7 +23,7 @@ impl Window {
     }
 
     pub fn new(key: Key) -> Self {
-        Self { key, runs: Chunked::default(), span: 1, slots: 0 }
+        Self { key, runs: Chunked::default(), span: 1, slots: 0, may_keep: false }
     }
 
     pub fn len(&self) -> usize {
@@ -40,17 +42,20 @@ impl Window {
     }
 
     pub fn set(&mut self, nth: usize, run: Run) {
+        self.may_keep |= run.origin == Origin::Kept;
         self.runs[nth] = Packed::new(run);
     }
 
     pub fn insert(&mut self, run: Run) {
         self.span = self.span.max(run.end() - self.key.1);
+        self.may_keep |= run.origin == Origin::Kept;
         self.runs.insert(self.first_ending_after(run.first), Packed::new(run));
     }
 
     /// Appends a run, which must lie after all the others.
     pub fn push(&mut self, run: Run) {
         self.span = self.span.max(run.end() - self.key.1);
+        self.may_keep |= run.origin == Origin::Kept;
         self.runs.push(Packed::new(run));
     }
 

@@ -56,6 +56,8 @@ pub struct CachedPieces {
     /// Where the next heartbeat goes on, unless the round ends here.
     pub until: Option<PieceId>,
     pub slots: Vec<(PieceId, u32)>,
+    /// Those among them that may have slots which are kept from eviction.
+    pub kept: Vec<PieceId>,
 }
 
 impl CachedPieces {
@@ -77,7 +79,7 @@ pub struct NodeProfile {
     pub spindles: u32,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub metadata_version: MetadataVersion,
     pub settings: Settings,
@@ -90,4 +92,6 @@ pub struct HeartbeatReply {
     pub restoration: Added<9, Restoration>,
     /// Only version 9 sets or reads this.
     pub confirms_blank_files: Added<9, ()>,
+    /// Pieces that it has said it [keeps](CachedPieces::kept), and that no volume which is always on flash can read.
+    pub released: Added<11, Vec<PieceId>>,
 }

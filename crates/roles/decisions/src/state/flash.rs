@@ -2,6 +2,9 @@
 //!
 //! A volume's owner brings its blocks to flash or takes them off, so it is given one even if it has no client. Nothing here is
 //! stored but the class itself.
+//!
+//! A promise can end without any owner hearing of it, as at a deletion or a rollback. So nodes say which pieces they keep slots
+//! of, and are told to release those that no volume with such a promise can read.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use weir_commands::volumes::{OnFlash, SetFlashClass};
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_core::slot::bytes_of;
-use weir_core::{FlashClass, NodeId, PieceId, SessionId, VolumeId};
+use weir_core::{ExtentId, ExtentSpan, FlashClass, NodeId, PieceId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{CachedPieces, FlashProgress, Notification};
 use weir_wire::types::{NodeState, VolumeInfo};
@@ -28,6 +31,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each gateway in turn is asked to adopt a volume for this long.
 const TURN: Duration = Duration::from_secs(10);
 const MAX_ASKED_AT_ONCE: usize = 256;
+/// A node's heartbeats name fewer between two looks.
+const MAX_JUDGED_PIECES: usize = 4 * CachedPieces::MAX_PIECES;
 
 type ByVolume = BTreeMap<VolumeId, u64>;
 
@@ -48,9 +53,16 @@ struct Counts {
     /// The round that is under way, and where it goes on.
     so_far: ByVolume,
     next: PieceId,
+    /// The pieces that it has said it keeps since the last look, with their extents' anchors.
+    kept: Vec<(PieceId, ExtentId)>,
+    released: Vec<PieceId>,
 }
 
 impl FlashUse {
+    pub(super) fn take_released(&mut self, node: NodeId) -> Vec<PieceId> {
+        self.by_node.get_mut(&node).map(|counts| std::mem::take(&mut counts.released)).unwrap_or_default()
+    }
+
     fn end_round(&mut self, node: NodeId, round: ByVolume) {
         round.iter().for_each(|(&id, bytes)| *self.cached_bytes.entry(id).or_default() += bytes);
         for (id, bytes) in std::mem::replace(&mut self.by_node.entry(node).or_default().last_round, round) {
@@ -113,6 +125,12 @@ impl ControllerState {
         ))
     }
 
+    fn always_on_flash(&self) -> impl Iterator<Item = &VolumeInfo> {
+        let records = self.volumes.unusual().map(|(_, volume)| &volume.record);
+        let heads = records.filter(|it| it.is_listed && !it.info.is_snapshot).map(|it| &it.info);
+        heads.filter(|it| it.flash_class() == FlashClass::Always)
+    }
+
     fn most_always_bytes(&self) -> u64 {
         let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| !node.is_leaving());
         let sizes =
@@ -139,7 +157,7 @@ impl ControllerState {
     pub(super) fn note_cached_pieces(
         &mut self,
         node: NodeId,
-        CachedPieces { from, until, slots }: &CachedPieces,
+        CachedPieces { from, until, slots, kept }: &CachedPieces,
     ) {
         let counts = self.flash.by_node.entry(node).or_default();
         if *from == PieceId(0) {
@@ -147,13 +165,16 @@ impl ControllerState {
         } else if *from != counts.next {
             return;
         }
-        for &(piece, slots) in slots.iter().take(CachedPieces::MAX_PIECES) {
+        let anchor_of = |piece| {
             // A substitute has slots of other nodes' pieces.
             let held = |holder| self.nodes[holder].pieces.get(&piece);
-            if let Some(&extent) = held(node).or_else(|| held(self.nodes.holder_of(piece)?))
-                && self.extents.contains_key(&extent)
-                && let Some(keeper) = self.versions.tree().keeper_of(self.extents.anchor_of(extent))
-            {
+            let extent = *held(node).or_else(|| held(self.nodes.holder_of(piece)?))?;
+            self.extents.contains_key(&extent).then(|| self.extents.anchor_of(extent))
+        };
+        let kept = kept.iter().take(MAX_JUDGED_PIECES.saturating_sub(counts.kept.len()));
+        counts.kept.extend(kept.filter_map(|&piece| Some((piece, anchor_of(piece)?))));
+        for &(piece, slots) in slots.iter().take(CachedPieces::MAX_PIECES) {
+            if let Some(keeper) = anchor_of(piece).and_then(|anchor| self.versions.tree().keeper_of(anchor)) {
                 let sum = counts.so_far.entry(keeper).or_default();
                 *sum = (*sum + bytes_of(slots)).min(bytes_of(u32::MAX));
             }
@@ -194,6 +215,28 @@ impl ControllerState {
         OnFlash { cached_bytes, left_bytes }
     }
 
+    fn release_what_is_not_promised(&mut self) {
+        if self.flash.by_node.values().all(|counts| counts.kept.is_empty()) {
+            return;
+        }
+        let lineages = self.always_on_flash().map(|it| self.versions.tree()[it.id].lineage());
+        let mut promised = Vec::from_iter(lineages.flat_map(|it| it.spans()).map(ExtentSpan::ids));
+        promised.sort_unstable_by_key(|ids| ids.start);
+        promised.dedup_by(|next, last| {
+            let overlaps = next.start <= last.end;
+            last.end = if overlaps { last.end.max(next.end) } else { last.end };
+            overlaps
+        });
+        let is_promised = |anchor: &ExtentId| {
+            promised
+                .get(promised.partition_point(|ids| ids.end <= *anchor))
+                .is_some_and(|it| it.contains(anchor))
+        };
+        for Counts { kept, released, .. } in self.flash.by_node.values_mut() {
+            *released = kept.drain(..).filter(|(_, anchor)| !is_promised(anchor)).map(|it| it.0).collect();
+        }
+    }
+
     /// Asks for an owner wherever a class has yet to be seen to. That also tells an owner which has missed the news of it.
     pub(super) fn watch_flash_classes(&mut self) {
         let now = self.cx.now;
@@ -208,6 +251,7 @@ impl ControllerState {
             self.flash.end_round(node, ByVolume::new());
             self.flash.by_node.remove(&node);
         }
+        self.release_what_is_not_promised();
         let records = self
             .volumes
             .unusual()

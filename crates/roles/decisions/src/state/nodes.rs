@@ -65,7 +65,9 @@ impl ControllerState {
         }
         self.review_validation();
         self.nodes.start_inventory(&mut self.cx, &self.cell, id);
-        Ok(self.heartbeat_reply(self.nodes[id].inventory.compared == Some(beat.incarnation)))
+        let released = Added::if_switched_on(self.cell.cluster_version(), self.flash.take_released(id));
+        let reconciled = self.nodes[id].inventory.compared == Some(beat.incarnation);
+        Ok(HeartbeatReply { released, ..self.heartbeat_reply(reconciled) })
     }
 
     /// Whether one of the cell's nodes has joined another store with blank disks, and has been given no piece there.
@@ -85,6 +87,7 @@ impl ControllerState {
         HeartbeatReply {
             restoration: Default::default(),
             confirms_blank_files: Added::default(),
+            released: Added::default(),
             metadata_version: self.cx.metadata_version,
             settings: self.space.settings(),
             reconciled,

@@ -124,14 +124,6 @@ impl ExtentReader {
         }
     }
 
-    /// Lets the volume's slots be evicted. Those that are read again are then as hot as their reads make them.
-    pub async fn stop_keeping(&self) {
-        for (node, pieces) in self.own_pieces() {
-            node.while_responsive(node.call(&Demote { pieces })).await;
-        }
-        self.keepers.take();
-    }
-
     /// Takes the volume's slots off flash, and returns whether any may have been there.
     pub async fn clear_flash(&self) -> bool {
         let mut had_any = false;

@@ -144,10 +144,10 @@ impl Reader {
     async fn follow_changes_of_class(&self) {
         while self.flash_class() != self.class.followed.get().0 {
             let class = self.flash_class();
-            let (old, _) = self.class.followed.replace((class, self.ownership.limits.size_bytes()));
+            self.class.followed.set((class, self.ownership.limits.size_bytes()));
             match class {
                 FlashClass::Always => self.go_round().await,
-                FlashClass::Auto if old == FlashClass::Always => self.extent_reader.stop_keeping().await,
+                // The controller has the nodes release what was kept.
                 FlashClass::Auto => {}
                 FlashClass::Never => {
                     while self.flash_class() == class && self.extent_reader.clear_flash().await {

@@ -181,7 +181,9 @@ impl FlashCache {
             }
         }
         let until = counts.keys().nth(CachedPieces::MAX_PIECES).copied();
-        CachedPieces { from, until, slots: counts.into_iter().take(CachedPieces::MAX_PIECES).collect() }
+        let slots = Vec::from_iter(counts.into_iter().take(CachedPieces::MAX_PIECES));
+        let is_kept = |&piece: &_| self.shard_for(piece).is_some_and(|it| it.cache.borrow().may_keep(piece));
+        CachedPieces { from, until, kept: slots.iter().map(|it| it.0).filter(is_kept).collect(), slots }
     }
 
     /// Caches those of `slots` that the policy admits, and returns them. `heat` has one entry for each slot,
@@ -243,6 +245,10 @@ impl FlashCache {
     /// Makes a piece's slots the first to be evicted.
     pub fn demote(&self, piece: PieceId) {
         self.shard_for(piece).inspect(|shard| shard.cache.borrow_mut().demote(piece));
+    }
+
+    pub fn release(&self, piece: PieceId) {
+        self.shard_for(piece).inspect(|shard| shard.cache.borrow_mut().release(piece));
     }
 }
 

@@ -135,6 +135,7 @@ impl Rig {
                 reconciled: !heard.holds_back.get(),
                 is_provisional: Default::default(),
                 confirms_blank_files: Default::default(),
+                released: Default::default(),
             })));
         }));
         let (link, process) = (Link::new(&host, "node:1"), world.start("node"));

@@ -1,6 +1,7 @@
 //! Volumes that are always on flash, or never.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_admin::volumes::{Create, NewStorage};
 use weir_admin::{Client, Named};
@@ -30,8 +31,17 @@ fn striped() -> Policy {
 impl Rig {
     /// Both volumes have been written and left, and the neighbour has taken the flash.
     fn new(seed: u64, policy: Policy) -> Self {
+        Self::keeping_deleted(seed, policy, Duration::ZERO)
+    }
+
+    fn keeping_deleted(seed: u64, policy: Policy, keep_deleted: Duration) -> Self {
         // A controller would choose extents of this length.
-        let shape = Shape { encode_after: SECOND, max_extent_slots: 96, ..Shape::of_mebibytes(&[48; NODES]) };
+        let shape = Shape {
+            encode_after: SECOND,
+            max_extent_slots: 96,
+            keep_deleted,
+            ..Shape::of_mebibytes(&[48; NODES])
+        };
         let cluster = Cluster::new(seed, shape);
         let volume = cluster.create_volume("disk", BLOCKS, policy, false);
         let neighbour = cluster.create_volume("neighbour", NEIGHBOURS_BLOCKS, striped(), false);
@@ -171,6 +181,48 @@ fn a_volume_that_is_no_longer_always_on_flash_gives_way_to_those_that_are_read()
     rig.cluster.world.run_for(SECOND);
     rig.crowd();
     assert!(rig.shown("disk").flash_bytes < MIB, "{:?}", rig.shown("disk"));
+}
+
+/// Checks that the neighbour gets the flash that the volume had been promised.
+fn assert_gives_way(rig: &Rig) {
+    rig.cluster.world.run_for(3 * SECOND);
+    rig.crowd();
+    let neighbours = rig.shown("neighbour").flash_bytes;
+    let cached: u64 = rig.cluster.status().nodes.iter().map(|node| node.load.cached_bytes).sum();
+    assert!(cached < neighbours + MIB, "the neighbour has {neighbours} of {cached} bytes");
+}
+
+#[test]
+fn a_volume_gives_way_if_it_loses_its_class_while_no_gateway_runs() {
+    let rig = Rig::new(1, striped());
+    rig.give(FlashClass::Always);
+    (0..2).for_each(|gateway| rig.cluster.process(Machine::Gateway(gateway)).crash());
+    rig.cluster.wait("a class", rig.client.set_flash_class(&"disk".into(), FlashClass::Auto)).unwrap();
+    (0..2).for_each(|gateway| rig.cluster.ensure_running(Machine::Gateway(gateway)));
+    assert_gives_way(&rig);
+}
+
+#[test]
+fn a_deleted_volume_gives_way_although_its_data_is_kept() {
+    let rig = Rig::keeping_deleted(1, striped(), 3600 * SECOND);
+    rig.give(FlashClass::Always);
+    rig.cluster.delete_volume(&rig.volume);
+    assert_gives_way(&rig);
+}
+
+#[test]
+fn what_a_rollback_leaves_to_a_snapshot_gives_way_and_what_it_brings_back_stays() {
+    let rig = Rig::new(1, striped());
+    rig.give(FlashClass::Always);
+    let first = rig.cluster.snapshot(&rig.volume, "first");
+    rig.cluster.attach(&rig.volume, 0).write(0..BLOCKS);
+    rig.cluster.world.run_for(10 * SECOND);
+    rig.cluster.snapshot(&rig.volume, "second");
+    rig.cluster.roll_back_to(&first);
+    rig.cluster.world.run_for(5 * SECOND);
+    rig.crowd();
+    assert_eq!(rig.misses(), 0);
+    assert!(rig.shown("disk").flash_bytes < 5 * MIB, "{:?}", rig.shown("disk"));
 }
 
 #[test]
