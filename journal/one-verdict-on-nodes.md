@@ -55,6 +55,27 @@ Such a node is now away at the deadline, if no other is behind or has been given
 One seed of the scenario above later fell to 74%. We blamed that rule, wrongly. A flush had silenced six nodes, which counted towards an overload only once they answered again. Meanwhile seven volumes seemed to be at rest, and flushed too.
 Silent nodes now count at once, and no short rest is believed in an overload.
 
+## A node that keeps trickling
+
+With those rules, a real cell of eight nodes ran on a crowded machine. A link of 1 Mbit/s made the longest read 42, 100 and 322 ms on three nodes, and the longest write 67. Hung disks cost 41 and 70 ms.
+The simulator then showed why the third was worse. It narrows each of eight nodes in turn for a guest with 100 reads a second.
+
+| Longest read, ms | First two nodes | The other six |
+|---|---|---|
+| At first | 31 | 218 to 432 |
+| Hedges are also earned by time, and a node that was gone around is probed again at once | 31 | 31 on three, and 217 to 305 on three |
+| **And a node that is given up on twice in a second, all by itself, is late** | 31 | 31, in two seeds |
+
+The first two nodes had used up the hedges, which so few reads would earn back in minutes. A node that is gone around empties its queue, passes its probe and gets its reads back, up to twelve times before its lags made it late.
+Each of those also stretched the deadline, which is meant for cells where all machines pause.
+
+A node used to be alone in trouble only if no other had been for ten seconds, which a cell of 64 might never see. One in sixteen may now be. That was not measured.
+
+## Jitter
+
+The scenario in `slowness/jitter.rs` has 24 nodes that all pause, some ten times as often as others, and a network with spikes of 150 ms. With the verdict as first described, and somewhat more data, 0.4 to 0.5% of small reads were decoded.
+With the rules above it is 0.75%, of so few reads that the new hedges alone could make 0.3. Pauses of up to 300 ms, without spikes, gave 1.4%. Reading back by the mebibyte over full links decoded 58 stretches for 1,413 reads. **So the 5 to 7% of the real machines did not come back,** but the older build was not run in this scenario, and the scenario may be too mild.
+
 ## Replaced tests
 
 The four unit tests of the health's state machine went with it. Five of the verdict take their place, for silence, hung flash, a trickle, a slow network and an overload. A node now returns after one probe and not three, so that rule has no test.

@@ -16,7 +16,11 @@ impl HedgeBudget {
     }
 
     pub fn note_read(&self) {
-        self.saved.set((self.saved.get() + self.per_read).min(MOST_SAVED));
+        self.add(self.per_read);
+    }
+
+    pub fn add(&self, requests: f32) {
+        self.saved.set((self.saved.get() + requests).min(MOST_SAVED));
     }
 
     /// Takes these requests from the budget if it has enough, and returns whether it had.

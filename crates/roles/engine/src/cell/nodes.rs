@@ -25,6 +25,8 @@ use super::{Node, Verdict};
 
 /// Reads that are merely slow may add this share to the load, as requests to other pieces.
 const HEDGE_SHARE: f32 = 0.002;
+/// A thread with few reads would take hours to save up for the next fault, in a cell that has time to spare.
+const HEDGES_PER_SECOND: f32 = 10.0;
 /// Reads that will probably miss flash may add this share, by asking two copies at once. Where many more miss,
 /// that could not save the p99.
 const IMMEDIATE_HEDGE_SHARE: f32 = 0.01;
@@ -170,6 +172,9 @@ impl Nodes {
     /// Decides which nodes are late. It must be called once in each `period`.
     pub fn review_lateness(&self, period: Duration) {
         self.yardstick.review(period);
+        if !self.are_overloaded() {
+            self.hedges.add(HEDGES_PER_SECOND * period.as_secs_f32());
+        }
     }
 
     /// Whether most nodes keep up with their appends. If not, the cell is overloaded, and there is nowhere better to go.

@@ -30,6 +30,8 @@ const LONGEST_QUEUE_PER_USUAL: u32 = 8;
 const MOST_LATE_ONE_IN: usize = 5;
 /// Nor may they have more than this share of the spindles, or the others could not keep their journals from filling.
 const MOST_LATE_SPINDLES_PERCENT: u64 = 30;
+/// In a large cell some node has always just paused.
+const FEW_IS_ONE_IN: usize = 16;
 const PROBES_PER_REVIEW: u32 = 2;
 /// An overload puts many nodes in doubt, and probing them all in each review would prolong it. See `journal/slack.md`.
 const MOST_PROBED_NODES: usize = 4;
@@ -81,6 +83,10 @@ impl Yardstick {
 
     pub fn count(&self, holds: impl Fn(&Node) -> bool) -> usize {
         self.nodes.borrow().iter().filter_map(Weak::upgrade).filter(|node| holds(node)).count()
+    }
+
+    pub fn are_few(&self, holds: impl Fn(&Node) -> bool) -> bool {
+        self.count(holds) <= self.nodes.borrow().len() / FEW_IS_ONE_IN
     }
 
     /// Returns for how long a silent node is waited for. It stretches where machines keep pausing.
@@ -165,8 +171,9 @@ impl Yardstick {
         }
         review_lags(&nodes);
         let is_in_use = self.reviews_until_idle.replace(self.reviews_until_idle.get().saturating_sub(1)) > 0;
+        // The simulator's random loads seldom find a node late.
         if is_in_use && self.host.buggify() && !nodes.iter().any(|node| node.is_late()) {
-            nodes.iter().choose(&mut self.host.rng()).inspect(|node| node.feign_lateness());
+            nodes.iter().choose(&mut self.host.rng()).inspect(|node| node.make_late());
         }
         let mut watched = Vec::from_iter(nodes.iter().filter(|node| node.renew_watch() && is_in_use));
         if watched.len() > MOST_PROBED_NODES {

@@ -131,12 +131,11 @@ impl Node {
         join(race(Probe::Read), race(Probe::Append)).await;
     }
 
-    /// The simulator's random loads seldom find a node late, so it uses this.
-    pub(in crate::cell) fn feign_lateness(&self) {
-        while !self.is_late_with_reads() {
-            self.note_lag(Probe::Read, LONGEST_PROBE);
-            self.review(Probe::Read, 0.0, true);
-        }
+    /// Takes the node for late, whatever its lags have been.
+    pub(in crate::cell) fn make_late(&self) {
+        self.lag.reads.record.update(Punctuality::made_late);
+        tracing::info!(node = self.name(), "a node is late, since it keeps being given up on");
+        self.yardstick.changed.raise();
     }
 
     pub(in crate::cell) fn forget_lags(&self) {

@@ -20,6 +20,7 @@ pub const LONGEST_PROBE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Nor is one that the controller does not list as up.
 const PROBE_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(500);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
 /// A journal that has been behind must pass this many probes in a row.
 const PROBES_TO_CATCH_UP: u32 = 3;
 
@@ -101,8 +102,8 @@ impl Node {
                 let probing = pin!(async {
                     if kind == Probe::Read { node.probe_reads().await } else { node.probe_appends().await }
                 });
-                if let Either::Left((took, _)) = select(probing, restarted).await {
-                    node.probes.hold_until[kind as usize].set(node.host.now() + took.max(PROBE_INTERVAL));
+                if let Either::Left((holds_for, _)) = select(probing, restarted).await {
+                    node.probes.hold_until[kind as usize].set(node.host.now() + holds_for);
                     break;
                 }
             }
@@ -140,7 +141,8 @@ impl Node {
         }
     }
 
-    /// Probes until the node answers, and returns how long it took over that probe.
+    /// Probes until the node answers, and returns for how long that holds. A node that was gone around meanwhile has had no load,
+    /// so its answer says nothing about the next.
     async fn probe_reads(&self) -> Duration {
         let outage = Outage::default();
         while !self.is_dismissed.get() {
@@ -170,14 +172,16 @@ impl Node {
                 outage.note_success(self.host.now());
                 self.yardstick.note_answered(sent_at);
                 if worst == Verdict::Away && !self.is_late() {
-                    self.probes.false_alarm_at.set(Some(self.host.now()));
-                    if !has_trickled {
-                        self.yardstick.note_false_alarm();
-                    }
+                    self.note_false_alarm(sent_at, has_trickled);
                 }
                 let is_busy = took >= deadline && worst != Verdict::Away;
                 self.conclude(if is_busy { Verdict::Behind } else { Verdict::Prompt });
-                return took.min(LONGEST_PROBE);
+                let has_had_no_load = worst == Verdict::Away && !self.yardstick.is_overloaded();
+                return if has_had_no_load {
+                    Duration::ZERO
+                } else {
+                    took.clamp(PROBE_INTERVAL, LONGEST_PROBE)
+                };
             }
             self.conclude(Verdict::Away);
             // Status says enough of a node that the controller misses too.
@@ -191,6 +195,27 @@ impl Node {
         Duration::ZERO
     }
 
+    /// Notes the answer to a probe that had been given up on. If that keeps happening to this node alone, it is at fault. Its
+    /// lags would take seconds to show that, since it is seldom asked.
+    fn note_false_alarm(&self, sent_at: Instant, has_trickled: bool) {
+        let last = self.probes.false_alarm_at.replace(Some(self.host.now()));
+        let is_relapse = last.is_some_and(|at| sent_at - at < RELAPSE_WITHIN);
+        if is_relapse && self.is_alone_in_trouble() && self.yardstick.count(Node::is_late) == 0 {
+            self.probes.false_alarm_at.set(None);
+            self.make_late();
+        } else if !has_trickled {
+            self.yardstick.note_false_alarm();
+        }
+    }
+
+    fn is_alone_in_trouble(&self) -> bool {
+        self.yardstick.are_few(|it| {
+            it.id != self.id
+                && it.is_up()
+                && (it.shows_overload() || it.probes.of_reads.get() != Verdict::Prompt)
+        })
+    }
+
     fn judge_wait(&self, sent_at: Instant, was_slow: bool) -> Verdict {
         let (now, heard_at, yardstick) = (self.host.now(), self.heard_at(), &self.yardstick);
         // The answer for which the node is probed was owed before that.
@@ -198,18 +223,13 @@ impl Node {
         let quiet_since = heard_at.max(sent_at);
         let from = quiet_since + SILENT_AFTER / 2;
         let is_overtaken = now >= from && yardstick.has_answer_sent_since(from, self.id);
-        let is_other_in_trouble = |it: &Node| {
-            it.id != self.id
-                && it.is_up()
-                && (it.shows_overload() || it.probes.of_reads.get() != Verdict::Prompt)
-        };
         Wait {
             waited: now - sent_at,
             silent_for: now - heard_at.max(late_since),
             is_overtaken: is_overtaken && now - quiet_since >= SILENT_AFTER,
             is_passed_over: self.probes.newest_served.get() > sent_at,
             is_alone: now - sent_at >= yardstick.deadline()
-                && yardstick.count(is_other_in_trouble) == 0
+                && self.is_alone_in_trouble()
                 && yardstick.has_answer_sent_since(sent_at + SILENT_AFTER, self.id),
             is_overloaded: yardstick.is_overloaded() && (was_slow || heard_at > sent_at),
         }
@@ -240,7 +260,7 @@ impl Node {
             self.pause_between_probes().await;
         }
         fail_since.set(None);
-        Duration::ZERO
+        PROBE_INTERVAL
     }
 
     async fn pause_between_probes(&self) {

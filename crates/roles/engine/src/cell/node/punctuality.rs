@@ -67,6 +67,17 @@ impl Punctuality {
         self.usual_seconds + GAIN * (own.mean_seconds() - self.usual_seconds)
     }
 
+    #[must_use]
+    pub fn made_late(self) -> Self {
+        Self {
+            is_late: true,
+            times_late: self.times_late + 1,
+            marks: MARKS_TO_BE_LATE,
+            good_reviews: 0,
+            ..self
+        }
+    }
+
     /// Takes in the node's `own` lags, and the usual lag of the others. It becomes late only if it `may`.
     #[must_use]
     pub fn after_review(mut self, own: Lags, others_seconds: f32, may: bool) -> Self {
@@ -82,7 +93,7 @@ impl Punctuality {
         if self.is_late {
             self.is_late = self.good_reviews < REVIEWS_TO_RETURN << (self.times_late - 1).min(MAX_DOUBLINGS);
         } else if self.marks == MARKS_TO_BE_LATE && may {
-            (self.is_late, self.times_late) = (true, self.times_late + 1);
+            self = self.made_late();
         } else if self.good_reviews > RELAPSES_FORGOTTEN_AFTER_REVIEWS {
             self.times_late = 0;
         }

@@ -46,7 +46,7 @@ pub struct Wait {
     pub is_overtaken: bool,
     /// Whether the node itself has answered a later read, so that the probe waits for its flash and in no link.
     pub is_passed_over: bool,
-    /// Whether other nodes have answered later calls, and none has lately been in trouble. Load would hardly hit only one.
+    /// Whether other nodes have answered later calls, and hardly any has lately been in trouble. Load would hardly hit only one.
     pub is_alone: bool,
     /// Whether the cell is overloaded, and this node has shown that too.
     pub is_overloaded: bool,

@@ -124,6 +124,32 @@ fn a_node_whose_link_only_trickles_is_gone_around_while_all_others_are_prompt() 
     }
 }
 
+/// The first has had all the hedges that so few reads earn, and is still remembered when the second begins.
+#[test]
+fn a_quiet_guest_does_not_keep_waiting_for_one_trickling_node_after_another() {
+    let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(8) };
+    let cluster = Cluster::new(1, shape);
+    let volume = cluster.create_volume("disk", 4 * BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+    let (guest, host) = (cluster.attach(&volume, 0), cluster.world.host());
+    guest.write(0..4 * BLOCKS);
+    cluster.world.run_for(10 * SECOND);
+    let longest = [0, 1, 2, 3, 4, 5, 6, 7].map(|node| {
+        let (name, end) = (Machine::Node(node).to_string(), host.now() + 3 * SECOND);
+        cluster.world.narrow(&name, 128 << 10);
+        let read = async |nth: u32| {
+            host.sleep(nth * 10 * MILLISECOND).await;
+            let (first, sent) = (host.random() as u32 % BLOCKS * 4, host.now());
+            assert_eq!(guest.begin_read(first..first + 4).await, Outcome::Done);
+            host.now() - sent
+        };
+        let longest = cluster.wait("the reads", join_all((0..300).map(read))).into_iter().max().unwrap();
+        cluster.world.narrow(&name, 1 << 30);
+        cluster.world.block_on(host.sleep_until(end + 6 * SECOND));
+        longest
+    });
+    assert!(longest.iter().all(|&took| took < 150 * MILLISECOND), "{longest:?}");
+}
+
 #[test]
 fn a_node_that_has_restarted_is_read_from_as_soon_as_the_controller_lists_it_as_up() {
     let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(7) };
