@@ -64,6 +64,8 @@ Owners already reported each volume's slow requests by stage once a second. They
 A warning for every single volume was not built, since among 3,000 some always read cold data. At first the cause was weighed by time, and one second of long waits then hid a new cause for half a minute. Each report now has the same weight.
 A steady volume was also named for one slow read in a second, so it must now be five over the goal in its recent reports together.
 
+The warning still came in a faultless, idle cell that read from its spindles, where nobody could act on it. Slow reads in a report whose p99 is under 50 ms now count for an eighth, so it takes about twenty a second in the cell.
+
 A volume is degraded if its lineage covers a degraded extent. The leader keeps those in order of their anchors, so a list costs one look-up for each span. Stripes that only await narrowing are not counted.
 
 ## Tests

@@ -22,6 +22,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const ALLOWED_SLOW_SHARES: [f32; 2] = [0.01, 0.05];
 /// A cell or a volume is not judged by a few slow requests, but must be over the goal by this many.
 const LEAST_EXCESS: f32 = 5.0;
+/// Even an idle cell takes a few seeks for some reads, and nobody can mend that. So it takes eight times as many of those.
+const A_FEW_SEEKS_MS: f32 = 50.0;
+const WEIGHT_OF_SEEKS: f32 = 1.0 / 8.0;
 /// A larger request takes long to transfer, and seldom comes from flash.
 const MAX_JUDGED_BYTES: f32 = (128 << 10) as f32;
 /// A look that finds the goal missed adds two marks, and any other takes one away. So a warning takes ten bad seconds to come,
@@ -81,7 +84,8 @@ impl SlowVolumes {
         let (mut slow, mut p99_ms, mut excesses) = (SlowRequests::default(), 0.0f32, [0.0; 2]);
         for (kind, traffic) in [usage.reads, usage.writes].into_iter().enumerate() {
             let excess = excess_of(traffic, ALLOWED_SLOW_SHARES[kind]);
-            self.excess[kind] += excess;
+            let are_mere_seeks = kind == 0 && excess > 0.0 && traffic.p99_ms < A_FEW_SEEKS_MS;
+            self.excess[kind] += if are_mere_seeks { WEIGHT_OF_SEEKS * excess } else { excess };
             excesses[kind] = excess;
             if excess > 0.0 {
                 (slow, p99_ms) = (slow.plus(&traffic.slow), p99_ms.max(traffic.p99_ms));

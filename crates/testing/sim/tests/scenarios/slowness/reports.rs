@@ -48,6 +48,23 @@ fn a_volume_that_keeps_missing_flash_is_named_and_its_quick_neighbour_is_not() {
 }
 
 #[test]
+fn an_idle_cell_that_reads_from_its_spindles_has_no_warning() {
+    let cluster = Cluster::new(1, Shape { flash_bytes: 1 << 20, ..Shape::roomy(8) });
+    let guest = cluster
+        .attach(&cluster.create_volume("archive", 8000, Policy::with_usual_stripe(3).unwrap(), false), 0);
+    guest.write(0..8000);
+    cluster.world.run_for(30 * SECOND);
+    let before = cluster.status().counters;
+    for nth in 0..600 {
+        let block = cluster.world.host().random() as u32 % 8000;
+        guest.verify(block..block + 1);
+        cluster.world.run_for(30 * MILLISECOND);
+        assert!(nth % 25 != 0 || said(&cluster).is_empty(), "{}", said(&cluster));
+    }
+    assert!(cluster.status().counters.since(before).flash_misses > 300);
+}
+
+#[test]
 fn slow_flash_is_named_as_the_cause_and_a_cap_is_no_cause_for_a_warning() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
