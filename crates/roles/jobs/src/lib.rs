@@ -21,6 +21,7 @@ mod source;
 mod spans;
 mod target;
 mod validate;
+mod window;
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -16,6 +16,8 @@ use weir_host::{Host, Instant, Task};
 use weir_rpc::{Addressee, Call, Link, LinkError, Relays, Role};
 use weir_wire::node::{Source, Target};
 
+use crate::window::Window;
+
 /// A connection is dropped when a whole period has passed without a job asking for it.
 const SWEEP_PERIOD: Duration = Duration::from_secs(60);
 /// For this long, a node that gave no answer is read from only if there is no better source.
@@ -68,6 +70,7 @@ pub struct Peers {
     known: Rc<RefCell<FxHashMap<PeerKey, Peer>>>,
     store: Cell<Option<StoreId>>,
     relays: Rc<RefCell<Vec<String>>>,
+    pub window: Window,
     _sweeper: Task,
 }
 
@@ -82,7 +85,14 @@ impl Peers {
                 swept.borrow_mut().retain(|_, peer| mem::take(&mut peer.was_asked_for));
             }
         });
-        Self { host: host.clone(), known, store: Cell::default(), relays: Rc::default(), _sweeper: sweeper }
+        Self {
+            host: host.clone(),
+            known,
+            store: Cell::default(),
+            relays: Rc::default(),
+            window: Window::default(),
+            _sweeper: sweeper,
+        }
     }
 
     pub fn keep_to_cell_of(&self, store: StoreId) {

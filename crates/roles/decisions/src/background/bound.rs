@@ -108,6 +108,11 @@ impl Repairs {
             self.pace.least_speed = 1.0;
             return (rebuild, Duration::MAX);
         }
+        // A schedule that counted on losing the nodes which a new leader has yet to check would leave repair far too much time.
+        if self.schedule.is_none() && has_unchecked_pieces(env.nodes) {
+            self.pace.least_speed = 1.0;
+            return (rebuild, wait + promise);
+        }
         let work = Work { wait, promise, last_job: rebuild.last_job(), at_floor: rebuild.time_at_floor() };
         let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, work));
         let time = schedule.time_for(now, work);
@@ -116,8 +121,7 @@ impl Repairs {
     }
 
     fn suspects<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
-        let holds_doubted = |(_, node): (_, &Node)| node.is_provisionally_up() && !node.pieces.is_empty();
-        if !self.has_rechecks_left() && !nodes.iter().any(holds_doubted) {
+        if !self.has_rechecks_left() && !has_unchecked_pieces(nodes) {
             self.degraded_extents(extents)
         } else if extents.len() <= MAX_SCANNED_EXTENTS {
             self.suspects_by_their_nodes(nodes, extents)
@@ -248,6 +252,10 @@ fn add_narrowings(rebuild: &mut Rebuild, env: &Resources, silent: &[NodeId]) {
             totals.extents as f64,
         );
     }
+}
+
+fn has_unchecked_pieces(nodes: &Membership) -> bool {
+    nodes.iter().any(|(_, node)| node.is_provisionally_up() && !node.pieces.is_empty())
 }
 
 fn is_in_doubt(nodes: &Membership, piece: Piece) -> bool {

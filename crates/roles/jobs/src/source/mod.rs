@@ -289,7 +289,13 @@ impl<'a> Reader<'a> {
         let count = range.end - range.start;
         let read =
             Read { piece, at: range.start, count, class: self.class, flow: self.flow, promotion: None };
-        match peers.call(node, &read, Bytes::new(), limit).await {
+        let place = if self.class == Class::Client { None } else { Some(peers.window.enter().await) };
+        let sent_at = host.now();
+        let answer = peers.call(node, &read, Bytes::new(), limit).await;
+        if let (Some(place), Ok((Ok(served), _))) = (place, &answer) {
+            place.leave_after((host.now() - sent_at).saturating_sub(served.took));
+        }
+        match answer {
             Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => Ok(slots),
             Ok((Err(NodeError::Damaged { at }), _)) => Err(ReadError::Damaged { at }),
             Ok((Err(NodeError::Short { slots }), _)) => Err(ReadError::Short { slots }),

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod dead_links;
+mod jitter;
 mod late_nodes;
 mod overload;
 mod reports;
