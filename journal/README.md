@@ -119,6 +119,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [rebalancing](rebalancing.md): moving only what frees stranded space
 - [repair-dead-links](repair-dead-links.md): repair that goes around a dead link, and a bound that is kept or withdrawn
 - [repair-pace](repair-pace.md): pacing repair by what clients feel, and a bound of under six hours
+- [repair-schedule](repair-schedule.md): repair spends what its bound leaves over, and no longer fills narrow links until nodes seem dead
 - [repair](repair.md): planning a rebuild so that no piece is stranded
 - [runs-in-the-controller](runs-in-the-controller.md): how the controller keeps outputs, asks for flushes, and keeps a full cell's promises now that cold data has indexes and may compress
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
