@@ -30,7 +30,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
 /// So it does not poll between the requests of a light load, although each of them brings a burst of messages.
 const SOON: Duration = Duration::from_micros(500);
 const TIME_PER_SILENCE: u32 = 5;
-const LEAST_STREAMS_TO_PAUSE: usize = 8;
+const LEAST_STREAMS_TO_PAUSE: usize = 10;
 const EQUALLY_BUSY_STREAMS_OF_A_CROWD: usize = 12;
 /// So many streams are a crowd, even if one of them makes most of the requests.
 const STREAMS_OF_A_CROWD: usize = 32;
@@ -157,10 +157,10 @@ mod tests {
 
     #[test]
     fn a_few_streams_pause_only_beside_those_of_other_loops() {
-        let mut pacer = serving(7, OFTEN, FULL);
+        let mut pacer = serving(8, OFTEN, FULL);
         assert_eq!(rest_of(&pacer, SELDOM), Rest::Wait);
         pacer.note_messages(100, START);
-        pacer.decide(100 * OFTEN, FULL, 8);
+        pacer.decide(100 * OFTEN, FULL, 14);
         assert_eq!(rest_of(&pacer, SELDOM), Rest::Pause(LONGEST_PERIOD - WORK));
     }
 

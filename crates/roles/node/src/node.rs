@@ -18,6 +18,7 @@ use crate::jobs::JobQueue;
 use crate::reads::Reads;
 use crate::recorder_queue::RecorderQueue;
 use crate::store::Store;
+use crate::streams::RecentFlows;
 use crate::worker::Worker;
 
 pub struct Node {
@@ -30,6 +31,7 @@ pub struct Node {
     pub reads: Rc<Reads>,
     pub worker: Worker,
     pub announced: RefCell<Announced>,
+    pub flows: RecentFlows,
     /// Repairs have their own queue, because other jobs get less of the disks and may run for a long time.
     pub repair_queue: JobQueue,
     pub job_queue: JobQueue,

@@ -133,10 +133,6 @@ impl Backlog {
         }
     }
 
-    pub fn pieces(&self) -> usize {
-        self.tails.len()
-    }
-
     pub fn slots(&self) -> u32 {
         self.slots
     }

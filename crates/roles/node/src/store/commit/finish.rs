@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_device::Device;
-use weir_host::Streams;
 use weir_wire::node::{Class, NodeError};
 
 use super::plan::Contents;
@@ -137,7 +136,6 @@ impl Store {
         if catalog.unsaved.all_dirty_records() > segments.max_records() {
             disks.iter().for_each(|disk| disk.ask_for_checkpoint());
         }
-        self.host.note_streams(Streams::equally_busy(catalog.backlog.pieces()));
         drop((catalog, disks));
         if self.host.buggify() {
             self.destage_older_than(Duration::ZERO);

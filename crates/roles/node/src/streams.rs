@@ -1,0 +1,51 @@
+//! Counts the volumes that have been calling, by which the thread decides how to rest between its turns.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use weir_host::{Instant, Streams};
+use weir_wire::node::{Flow, NodeCall};
+
+const COUNTED_OVER: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct RecentFlows {
+    /// Flows share these bits, since nobody needs to know how large a crowd is.
+    seen: Cell<u128>,
+    since: Cell<Instant>,
+}
+
+impl RecentFlows {
+    /// Returns the count whenever a new one is due.
+    pub fn note(&self, call: &NodeCall, now: Instant) -> Option<Streams> {
+        match call {
+            NodeCall::Append(append, _) => self.note_flow(append.flow, now),
+            NodeCall::Read(read, _) => self.note_flow(read.flow, now),
+            NodeCall::Gather(gather, _) => self.note_flow(gather.reads.first()?.flow, now),
+            _ => None,
+        }
+    }
+
+    fn note_flow(&self, flow: Flow, now: Instant) -> Option<Streams> {
+        self.seen.update(|seen| seen | 1 << (flow.id % u128::BITS));
+        (now - self.since.get() >= COUNTED_OVER).then(|| {
+            self.since.set(now);
+            Streams::equally_busy(self.seen.take().count_ones() as usize)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_volume_counts_as_one_stream_soon_after_a_crowd_has_left() {
+        let flows = RecentFlows::default();
+        let count = |ms: u32| {
+            let flow = Flow { id: if ms <= 500 { ms % 40 } else { 7 }, ..Flow::default() };
+            Some(flows.note_flow(flow, Instant(0) + Duration::from_millis(ms.into()))?.active)
+        };
+        assert_eq!(Vec::from_iter((0..=1000).filter_map(count)), [40, 40, 1, 1]);
+    }
+}
