@@ -100,6 +100,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [slow-reads](slow-reads.md): writes that held up reads, queues at spindles after a loss, and a pace that was misled
 - [small-requests](small-requests.md): the processor time of a 4 KiB request, and much that did not lessen it
 - [turns](turns.md): one measure of load for pauses, polling and relief, one send in a turn, code on huge pages, and why requests keep their tasks
+- [waiting-for-memory](waiting-for-memory.md): heaps on huge pages, prefetching, gateways that never paused, loopback TCP that was still paced, and the gateway's budget for a request
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
 - [write-path](write-path.md): what a write costs a node, the spare page, and a journal full of a missing spindle's slots
 

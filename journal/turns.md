@@ -163,5 +163,5 @@ its own. One volume never uses more than one shard. Every renewal of a lease wai
 that hangs loses its lease.
 
 A thread works in **turns**, and sends on each connection once at the end of a turn. Flushes and merges follow that, and have connections of their own. The share of the machine's cores that is busy
-(`linux/load`) decides how it rests. Below 40%, a thread with a few steady streams polls, and a full shard has other threads move
+(`linux/load`) decides how it rests. Below 40%, or six busy cores on a small machine, a thread with a few steady streams polls. Below 40%, a full shard has other threads move
 its bytes. Above 65%, a process with many streams spaces its turns up to 1.5 ms apart, so that each takes more requests.
