@@ -36,7 +36,8 @@ Each object lies on a page of its own, so a miss in the cache is mostly a miss i
 
 **Huge pages** had been [tried and dropped](turns.md#what-did-not-help-or-was-not-built), for gaining 0 to 3% on another VM, taking half as much memory again, and stalling loops in faults. The gain thus depends on the host.
 Now no fault ever takes a huge page. The thread that returns free memory collapses each stretch of 2 MiB that is at least half resident, and splits them all when the process falls idle. So the heap at most doubles.
-The figure is for collapsing every stretch, after which the gateway held 434 MB beside its sibling's 383. The threshold was not timed by itself. While a gateway's heap was growing, the collapsing took 5% of a core.
+The figure is for collapsing every stretch, after which the gateway held 434 MB beside its sibling's 383. As built, 97% of a gateway's heap is huge and about 80% of a node's, and to collapse the rest by hand gained nothing.
+Half a minute after the load, three nodes had gone from 79, 29 and 18 MB to 50, 12 and 9. While a gateway's heap was growing, the collapsing took 5% of a core.
 
 **The gateways of `real-peak` never paused.** A crowd was twelve equally busy volumes on one thread. Those gateways have 14, on three or four threads. We saw it by counting system calls: there was no `nanosleep`, and 1.4 switches for an operation.
 Ten volumes in use in a whole process are now enough. The figure is for the longest pause, at which the median read took several ms more.
@@ -96,6 +97,11 @@ Before the last two changes the lone read had 0.61 and the lone write 0.46. That
 A MiB written costs the gateway 1.8 to 2.1 ms in both releases, and the nodes 4.4 to 5.0 against 3.6 to 4.3. So that gap is in the nodes, and we have not found it.
 
 **Try next.** Optimising by a recorded profile suits code that is this flat, but the profile would have to be renewed with each change. One link for each gateway and node, in place of one for each thread, would save about a third of the sends at the peak, by our estimate.
+
+## Under faults
+
+With all of this, `node-faults` passed. A recorded soak with TLS and overlapping faults judged 312 million sectors, and found no wrong answer. It **did not pass:** its script insists on resuming a node that it has forgotten,
+which was refused, and the cell was then not whole with that node turned away. The manual allows that refusal once no extent names the node. We did not check that none did.
 
 ## Replaced tests
 
