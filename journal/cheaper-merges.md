@@ -43,6 +43,30 @@ That is what took the 200 MiB. The wait also counted as the time that freeing a 
 
 A merge now waits for the pace of its first 32 MiB before it looks at anything, and stops waiting when its volume's writers are slowed. The pace allows three live slots for each written.
 
+Before, status blamed the wait for garbage in both runs in which we looked. Afterwards it did so in neither of two, and a third at 3,000 op/s had a write p99 of 14 ms. Other changes came in between,
+merges still moved 2.0 to 2.2 bytes, and the room of open outputs was not measured again. A merge of several outputs still waits for the pace of all but its first 32 MiB with an output open.
+
+## Spindles and raw bytes on real processes
+
+Eleven nodes had one spindle of 1,000 MiB and 320 MiB of flash each, so pieces were under 8 MiB and journals 36. One volume in 8+2 took 2,000 writes a second, of 17 KiB at Zipf 0.9.
+It was measured for 55 s after 100 s of ageing, and a new snapshot was then scanned. A *day* is 11 s, in which a tenth of the smaller volume is written.
+
+| Volume | Flushed, merged | Written to spindles | ms for each MiB written | ms for each MiB of the first scan |
+|---|---|---|---|---|
+| 6,100 MiB, which is 84% of what fits | 0.70, 1.91 | 6.1 | **127** | 13 |
+| 4,000 MiB with seven rolling snapshots, about 74% | 0.66, 1.16 | 5.1 | **111** | 20 |
+
+**Scans meet the aim of 30, and writes miss that of 55 at this size.** The simulated 47 to 54 are for outputs of a gigabyte and a log that stays on flash. Here an output of 60 MiB at most costs forty seeks,
+and flushes and merges explain only 3.3 and 2.3 of the bytes written. So most of the log was destaged.
+
+With spindles of true size, a Debian root on ext4 took **0.523** raw bytes for each of its 238 MB in 8+2, and random bytes **1.255**. In a profile with AVX-512, XTS took about 1.5% of all time, and trying to compress under 0.2%.
+
+## What is open
+
+- **Logs may be destaged needlessly.** After a shortage or costly compaction, nodes destage from a fill of 33 or 38% on. The logs that wait for a flush may take 38%, besides those that are open. That is read from the code, and a smaller budget has not been tried.
+- **`garbage-and-loss` carries 7,000 of its 10,000 op/s after the loss.** Flushes write 0.82 bytes for each and merges 0.40, so its logs are flushed before much of them has died. We did not trace what presses them.
+- **`skew-striped` cannot reach 95% of the bound** with a growth reserve of 6%. It would take about 2.5%, which leaves a wholly full cell about a third of its room for garbage, and so triples what its overwrites cost. We left the reserve.
+
 ## Not built
 
 | Option | Why not |

@@ -28,7 +28,7 @@ Reading further would reach the next extent's spindles only at a gigabyte, so fo
 | Eight volumes, with one of 1 MiB each | 49 | 410 | 2.88 | 1.30 |
 
 With sorted runs the spindles read 1.25 to 1.5 bytes for each, and we suspected the read-ahead. It was the scrub, which an idle cell showed: 134 MB/s. Its pace covered a node's *capacity* in two weeks,
-so it read the 450 MB on each node of 48 TB every 11 s. It now covers twice what the node holds, or a sixteenth of its capacity if that is more.
+so it read the 450 MB on each node of 48 TB every 11 s. It now covers twice what the node holds, or a sixteenth of its capacity if that is more. Reads of 1 MiB and of 128 KiB then took 1.02 and 1.07 bytes for each.
 
 A deep queue gains nothing, and the gateway then takes 342 MiB instead of 90. We did not find out why eight streams get less than one.
 
