@@ -64,6 +64,8 @@ pub struct Nemesis<'a> {
     tolerance: usize,
     /// The nodes that may have lost data.
     harmed: BTreeSet<usize>,
+    /// Those of them that a blackout has destroyed. Only for these does the operator give the word that status asks for.
+    destroyed_in_blackout: Vec<String>,
     /// The one harmed failure domain whose disks may have been rolled back while other faults go on.
     rolled_back: Option<usize>,
     slowed: BTreeSet<usize>,
@@ -108,6 +110,7 @@ impl<'a> Nemesis<'a> {
             faults,
             tolerance,
             harmed,
+            destroyed_in_blackout: Vec::new(),
             rolled_back: None,
             slowed,
             may_slow_later,
@@ -152,6 +155,9 @@ impl<'a> Nemesis<'a> {
             self.cluster.drives_of(node, "").iter().for_each(returning_disks::erase_if_a_strangers);
         }
         self.cluster.heal();
+        let gone = std::mem::take(&mut self.destroyed_in_blackout);
+        let may_be_asked = !gone.is_empty() && self.cluster.shape.after_blackout == AfterBlackout::Wait;
+        let _operator = may_be_asked.then(|| self.cluster.keep_going_on_without(gone));
         // A sector that stayed bad would harm later data too, as one more fault than is tolerated then.
         harmed
             .iter()
@@ -188,6 +194,7 @@ impl<'a> Nemesis<'a> {
     pub fn destroy_and_read_back(&mut self) {
         self.keep_losses_apart(Fault::Blackout);
         self.black_out();
+        self.destroyed_in_blackout.clear();
         self.allow_for_losses();
         self.heals.clear();
         self.cluster.heal();
@@ -314,6 +321,7 @@ impl<'a> Nemesis<'a> {
             let node = self.expendable_node();
             tracing::info!("destroying n{node}");
             self.cluster.destroy(node);
+            self.destroyed_in_blackout.push(Machine::Node(node).to_string());
         }
         for machine in self.cluster.shape.machines() {
             self.schedule_heal(Heal::EnsureRunning(machine));

@@ -152,7 +152,13 @@ impl Client {
     async fn ask(&self, request: Request, blocks: std::ops::Range<u32>) {
         let (sent, registers) = (self.host.now(), registers::of_blocks(blocks));
         let outcome = match request {
-            Request::Read => self.connection.read(registers).await,
+            // A host repeats a read that is sent back, and the wait goes on counting.
+            Request::Read => loop {
+                match self.connection.read(registers.clone()).await {
+                    Outcome::SentBack => {}
+                    outcome => break outcome,
+                }
+            },
             Request::Write => self.connection.write_until_taken(registers).await,
         };
         let (name, gateway, now) = (&self.volume.name, self.gateway, self.host.now());
