@@ -41,9 +41,32 @@ It now spares an address's oldest quarter, which is more than the window. Refusi
 Changes 2 to 4 were measured only together.
 
 **5. Two regular passes go through all volumes.** They plan flushes and add up the room that is kept. Beyond 4,096 volumes they are now rarer in proportion, and new snapshots and clones are still counted at once.
-Just after all guests had written, the leader went from 73% of a core to 40%, and its ticks from 53% to 17%. Each pass is still one step, of about 20 and 50 ms here.
+Just after all guests had written, the leader went from 73% of a core to 40%, and its ticks from 53% to 17%. Each pass was still one step, of about 20 and 50 ms here, so change 7 has replaced this.
 
 **6. The start of a term.** More than 8,192 records are checked on another thread, while the leader shows its standbys that it works. Unlocking and counting the extents, and taking up the volumes, now go in slices.
+
+**7. Only what has changed.** A profile with call stacks showed that we had missed the largest pass. The review of credits looked up every owned volume four times, twice a second, which was 35% of a resting leader's time. Status, which the metrics ask for, took another 10%.
+
+| Option | Verdict |
+|---|---|
+| Make each pass rarer, as in change 5 | The step stays as long, and promised room is counted up to a second late |
+| Add up a slice in each tick | A command needs an exact sum, and a pass that is under way would overwrite it |
+| Correct each sum wherever a volume changes | Dozens of places would have to remember that |
+| **The table lists the volumes that have been borrowed for a change** | Chosen. Seventeen sums remember each volume's part, and work it out again for those. The same list keeps a set of the few volumes that are migrating, in doubt or otherwise looked for |
+
+The sums are exact at any moment, and cost 136 bytes for each volume. The tests' builds compare them with a full count at each tick of a small cell. Flushes are planned 4,096 versions at a time, against a budget that counts the other slices as they were last seen.
+Two scenarios gave the same figures to the nanosecond before and after, so the decisions seem to be the same.
+
+These runs shared 24 cores with builds at a lower priority, and had three client processes. The last two of each build ran in turn. No answer was wrong, and no leader was deposed.
+
+| Seconds | Changes 1 to 6 | With 7, and a few unrelated commits |
+|---|---|---|
+| All connect and write | 8.6, 5.5 | 5.1, 6.0 |
+| A gateway dies | 8.0, 8.7 | **7.8, 7.5** |
+| The leader dies | 3.2, 2.9 | **2.1, 2.2** |
+| The leader and a gateway die | 9.5, 13.8 | **9.2, 8.6** |
+| All gateways restart, and all read | 14.8, 17.0 | 10.2, 9.8 |
+| The leader's share of a core in the 8 s after all have written | 0.54, 0.51 | 0.29, 0.31 |
 
 ## The leader's time in the main job
 
@@ -59,9 +82,12 @@ Near the reserves, every step read the levels again, and each reading sorted the
 With steady writes nothing was gained. A third of the process's time is in committing and in shipping to the recorders, and no other part is large. A round takes whatever has been queued, so that cost should fall for each change as the load grows.
 A busy share would then overstate how near the leader is to its limit, but that limit was not measured. Small nodes also overstate the work: a fleet of true size opens far fewer extents for the same bytes.
 
+A later profile had 3,000 writes of 16 KiB a second, with flushes and merges, and the thread was 28% busy. The kernel took 36% of that, above all to wake the receivers of its messages on the same machine. Placement took about 5%, and no function of Weir's over 2%.
+
 ## What is left
 
-- The two passes, and status, still grow with the volumes. So does the copy of the space map for a dry run with the extents.
+- Once a second, the division of garbage and the look at tenants' caps go through all volumes, which is about 3% of a resting leader's time. A renewal names all of its gateway's volumes, and an inventory looks at all open extents.
+- Status goes through the snapshots, and a change of the members counts all sums again. A dry run copies the space map, which grows with the extents.
 - The window bounds each gateway's calls, and not their sum. Many gateways with a thousand volumes each were not tried.
 - Claims that wait for a lease to run out are repeated four times a second, which costs the leader half a core meanwhile.
 

@@ -3,10 +3,19 @@
 
 [The known issues](../docs/reference/known-issues.md) have the confirmed bugs, and [the older leads](open-at-0.3.1.md) still stand.
 
-## Seeds that fail at ee7f6f6c
+## Seeds
 
-Of 1,515 new seeds of eight kinds, these 7 failed, and they fail in the same way at 14bbf5b8. No checker reported a lost write or a wrong byte. That is one in 216, where 0.3.1 had one in 850 on another mix of kinds.
-Their logs were read at 14bbf5b8, and only one has led to a change.
+Of 1,141 new seeds of twenty kinds, on builds from 59874ecb to 4e6b21a4, these two ended in a wait. No checker reported a lost write or a wrong byte. The goal was 10,000, for which the machine had no time.
+Over a third were of the cheap kinds `--full`, `--beyond`, `--promised-room`, `--backups` and `--mirrors`, so the rate cannot be compared with earlier ones.
+
+| Seed | Failure | What its log shows |
+|---|---|---|
+| `800007002 --outages`, at a17a0794 with the changes of 59874ecb | A write waits for the controllers | Slow syncs made its log move four times in the outage, and a node died. Each move wastes the rest of an extent, and the gateway had 16 MB of credit. That had probably run out, which is a stated limit that these seeds do not allow for |
+| `800045004 --commands`, at 488702ed with the changes of 7554bf23 and of the simulated operator | No read within 15 s of the last fault | A node's flash went back to before it had rejoined, so its disks had two identities. A blackout then erased the store. Only a controller can tell such a node which disks are its own, and the recovery waited for that node's copy. The node could try its spindles' identity meanwhile, which has not been built |
+
+Earlier, 7 of 1,515 seeds failed at ee7f6f6c, and 7300043 of `--tiny-blocks` waited for a node without its disks, while status advised `weir go-on`. All eight pass at 59874ecb, which only shows that their schedules have changed.
+The simulated host now repeats a read that is sent back, and the operator gives the word that status advises for a node that a blackout has destroyed. Those are meant for 660400085, 660500271 and 7300043, and could not be tried on them.
+The logs of the seven were read at 14bbf5b8.
 
 | Seed | Failure | What its log shows |
 |---|---|---|
@@ -26,16 +35,24 @@ With sorted runs, the tests' build of c12e5106 passes `compressible`, `snapshots
 **`full-cell` fails, and 0.3.1 passes it.** In one run of each, side by side on an otherwise idle machine, both carried the rate. The write p99 was 446 ms against 6.6, and the longest stall 1.3 s against 0.24.
 Beside the running tests, the new build carried only two thirds of the rate. It is the tests' build against a release build, and the cause has not been traced.
 
-At 73e3ece4, the scripts of L7, L16 to L20, S1 to S5, S10 and S11 pass, with their controls. So do `power-loss`, `snapshots`, and `lose-the-store` in all six ways with the word given in advance. `one-writer` passes at ee7f6f6c. These used the tests' build.
+At 73e3ece4, `snapshots` and the scripts of S10 and S11 pass. With the changes of 59874ecb, in the profile `quick`, so do `power-loss`, `one-writer`, and `lose-the-store` in all six ways with the word given in advance.
+So do the scripts of L7, L15's rename, L17 to L20, and S1 to S5, with their controls. These can no longer set their scenes:
 
-Two scripts can no longer set their scenes, and have [reviewed copies](replaced-tests-0.4.0.md). That of L15's deletion needs a held name to be given out. That of L4 needs a cell that 0.3.1 has begun, so it passes without showing anything, and its control stops.
+| Script | Why | In its place |
+|---|---|---|
+| L15's deletion | It needs a held name to be given out | A copy passes, with its control. It wants the guest's read and write to fail, and the name to be held before and after |
+| L16 | The recipe has given way to `weir backup` | The seeds of `--backups` |
+| L4 | It needs a cell that an earlier release has begun, so it passes without showing anything, and its control stops | `real::old_gateways` runs its scenes beside 0.3.1. [An earlier copy](replaced-tests-0.4.0.md) passed beside 0.3.0 |
+| S3's control | Its data compresses, so the cell never fills | A copy that writes noise passes, with its control and with `lose` |
+
+**`thousand` fails on 24 busy cores, and has not run on a quiet machine.** Both runs had no error, carried the rate and healed within 4.4 s, but missed the limit of 1% of slow reads. The load itself ran 5 to 9 ms late.
+At 488702ed, 49% were slow, and some volume fell 17 s behind. At 4e6b21a4, 16% were, with a p99 of 41 ms. Nearly idle it takes 2.3 cores, where 3 are allowed and an earlier release took 1.1. It needs about 65 GB.
 
 The scripts of the older bugs were not run as a whole. Those for protocols will need copies, because they run unlabelled nodes at one address and give each NVMe path a new identity. Others will need `If-Match`, a goodbye, or `weir metadata begin`.
 
 ## Leads
 
-- Nobody has tried whether a snapshot of 0.3.1 [can begin a checkpoint](bugs/checkpoint-of-a-snapshot.md).
-- Seed 7300043 of `--tiny-blocks` waits after a fault for a node without its disks, while status advises `weir go-on`. It has not been traced.
+- Two scenarios hold only for some seeds. At 59874ecb, `fills_that_outrun_their_flushes_are_slowed_and_never_stalled` failed with 4 of 7, and `a_hundred_clones_on_sixteen_gateways…` with 1 of 9. Their own seeds were among those.
 - Once, a use remained after `weir volume evict --all` had succeeded.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.

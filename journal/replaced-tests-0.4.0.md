@@ -62,3 +62,10 @@ These changes are listed by their author, and are not part of the review above. 
 | `a_map_that_counts_too_little_…` | In 1 seed of 8 an early flush came before the write that exposes the wrong count | Early work is provoked only after that write. It passes in all of 16 |
 | `no_more_snapshots_are_taken_than_can_be_trimmed` | In 1 seed of 8 its trim left room for all the snapshots | It then trims in each of those volumes, and tries again with less room. It passes in all of 16 |
 | `helpers_get_outputs_only_while_spindles_have_time_to_spare` | A spindle may now have four open pieces, so eight nodes had time for all helpers | It has seven nodes |
+
+## The seeds' host and operator
+
+An independent review found these as strict as before. [The open seeds](open-at-0.4.0.md#seeds) say what they are for, and that entry also has the reviewed copies of L15's deletion and of S3.
+
+- The host of `--outages` repeats a read that is sent back. Its wait counts from the first sending.
+- Once the faults are over, the operator gives the `weir go-on` that status advises, but only for nodes that a blackout has destroyed. The limit of 15 s is unchanged.
