@@ -73,5 +73,4 @@ With spindles of true size, a Debian root on ext4 took **0.523** raw bytes for e
 |---|---|
 | Reading all sources before asking for the output | It would also spare the room while spindles are slow. But turns by worth would need a new state in the controller |
 | Copying slots without decrypting them | The slot's number is the tweak, and is signed. XTS was 1.5% of the profile, and signatures 3% |
-| GMAC under a second key, for signatures | It would save about 2% with AVX-512 and little without, for a construction of our own |
 | Decrypting straight into the output | One pass over memory less, or about 1%. A false slot would then be found in the middle of packing |

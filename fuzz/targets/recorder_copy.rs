@@ -23,7 +23,12 @@ enum Damage<'a> {
 
 fn record(serial: u64) -> Record {
     let (ballot, copy) = (Ballot::default(), CopyId(serial));
-    let promise = Promise { store: METADATA_VERSION.store, ballot, signature: vec![1; 4] };
+    let promise = Promise {
+        store: METADATA_VERSION.store,
+        ballot,
+        signature: vec![1; 4],
+        unsaved_uses: Default::default(),
+    };
     let label = Label { copy, bytes: COPY_BYTES, ballot, version: METADATA_VERSION, note: vec![2; 4] };
     let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
     Record { gate, mandate: Mandate { promise, serial, pace: None }, copy, at: 0, label: Some(label) }
