@@ -58,6 +58,9 @@ We thought of counting fewer of a backlogged volume's reads as heat. That would 
 One scenario of neighbours flipped with every change of timing. When the copy of the metadata grew, each recorder replaced its cache, and first gave itself 100 ms to save the index. Beside a flood that was too short, and quiet volumes missed for half a second.
 A small index is now handed over in memory.
 
+That scenario's reading floods must also move 40 MB/s, and five runs had 41 to 108. In the one that we looked into, a single node had five sixths of the misses and no idle spindle, while others had 10 to 27% to spare.
+A miss goes only to the copy that would be promoted, so the rate follows where a few extents happen to lie. To send such misses to another copy was not built, and the scenario may still fail by chance.
+
 ## Saying so
 
 Owners already reported each volume's slow requests by stage once a second. They now add the rule that held it longest. The leader names volumes, by cause, once the cell has missed the goal for ten seconds.

@@ -62,3 +62,5 @@ So the first of the points above is reversed: a template has many extents, and t
 
 The second is mended for spans of 64 KiB or more, which are now read alone and shared. A hundred clones had each asked one node for the same 800 KiB. That kept its flash so busy that it seemed frozen,
 and every gateway decoded. With a template of 16 MiB on 16 gateways, that took up to 5.6 in about half of the seeds. One seed in twelve is now above 3, at 3.3.
+
+The scenario of sixteen gateways allows 3.0, and a template in copies still exceeds that in about one seed of nine. We suspected the hedges of small reads, and took them out. Four seeds then read 2.58 to 2.81, against 2.70 to 2.81 with them, so they stay. The cause is not known.

@@ -50,3 +50,11 @@ restarted, and 63% after a rollback. Only an owner that saw the class change too
 | **Nodes name the pieces that they keep, and the controller answers which lie in the lineage of no such volume** | Chosen. It replaces the owner's release, and needs no state that a failover could lose |
 
 It takes one round of a node's heartbeats, at 640 pieces a second. Lapsing remains for a dead slot in a live piece, whose invalidation was lost.
+
+The same check found that a clone keeps the marks of template blocks which it has overwritten, since their pieces stay in its lineage. That is open. To drop such a slot would make every other clone miss it, so it needs a call that takes only the mark.
+
+## Outside checks
+
+These ran once or twice at a17a0794, on a crowded machine whose host withheld about two cores. `flash` and `flash-classes` call a read slow after 1.9 ms, and both failed on that, as `flash` did with 0.3.1.
+By the nodes' own counts, `flash` missed 37% of the uniform reads against a limit of 45, and 0.85% of the hot set's against 5. So did 0.3.1, to within 0.1.
+`replay` had 0.95, 0.84 and 0.17 times the yardstick's slow reads on its three traces. Two of them failed with 1.7 and 1.4% of slow writes.
