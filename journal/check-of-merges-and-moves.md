@@ -8,14 +8,14 @@ The machine was overloaded throughout. It began with a17a0794, and tried each la
 
 | | What happened | What it took | Runs | Now |
 |---|---|---|---|---|
-| 1 | **A volume that was in use gave errors for good** | Its backup was deleted while it was being restored instantly in another cell | 1 of 1. In one cell the deletion waits | Open |
+| 1 | **A volume that was in use gave errors for good** | Its backup was deleted while it was being restored instantly in another cell | 1 of 1. In one cell the deletion waits | Mended before it landed. The scene passes |
 | 2 | **The last sectors of a restored volume would have become zeros** | It ended within a block, was grown while it hydrated, and was written there | Found by reading, before it landed | Mended. The scene passes |
-| 3 | **A deletion was confirmed, and the volume lived on** | It met the end of a move | 9 in 25 moves | Open |
-| 4 | **A purged volume came back with the bytes from before its move** | `undelete` found the copy that the move had left, which the purge had not erased either | 1 of 1 | Open |
-| 5 | A volume that existed was denied, by a forced rename and to a client of NBD. Lists had it twice | They met the end of a move | 7 of 18 renames, and 12 handshakes in 25 moves | Open |
-| 6 | A volume that had been promised flash did not get it, and 10 to 63% of its reads missed | Another such volume had been deleted and was still kept, or had lost its class while its gateway restarted. Or the volume itself had been rolled back | 3 scenes of 3. Those with a purge or a running gateway pass | Open |
-| 7 | The same, with 7% | It was a clone, and overwrote its template's blocks | 1 of 1. A flattened clone passes | Open |
-| 8 | A repair took 59 s, where 43 had been stated and others took 25 to 29 | An orderly restart of the leader on the way | 1 of 1 | Open |
+| 3 | **A deletion was confirmed, and the volume lived on** | It met the end of a move | 9 in 25 moves | Mended. The scene passes |
+| 4 | **A purged volume came back with the bytes from before its move** | `undelete` found the copy that the move had left, which the purge had not erased either | 1 of 1 | Mended. The old copy has another name, but a purge still leaves it |
+| 5 | A volume that existed was denied, by a forced rename and to a client of NBD. Lists had it twice | They met the end of a move | 7 of 18 renames, and 12 handshakes in 25 moves | Clients and lists are mended. The rename failed as often after its first mending, and the second is not checked yet |
+| 6 | A volume that had been promised flash did not get it, and 10 to 63% of its reads missed | Another such volume had been deleted and was still kept, or had lost its class while its gateway restarted | 2 scenes of 2. Those with a purge or a running gateway pass | Mended. Both pass |
+| 7 | The same, with 5 to 7% | It was a clone, and overwrote its template's blocks. Or it had been rolled back, and overwrote its snapshot's | Every run. A flattened clone passes | **Open,** and among the known issues |
+| 8 | A repair took 59 s, where 43 had been stated and others took 25 to 29 | An orderly restart of the leader on the way | 1 of 1 | Mended. It takes 28 s |
 
 Only the last needs a fault. The first five were in the first builds of [moves](moves.md) and of instant restore.
 
@@ -34,6 +34,7 @@ In the eighth, the new leader made its schedule while the nodes that it had not 
 | One with power cuts that lose unsynced sectors | 260,000 requests |
 | One in a full cell whose flushes and merges read only live slots | 850,000 requests |
 | One in which nodes lent their connections, whose threads made the reads | 1.2 million requests |
+| One on a real disk, and one with throttled spindles and credentials | 1.2 million requests |
 | One on 21 volumes that were being restored instantly, under faults | 450,000 requests |
 | A recorded upgrade from 0.3.1 with credentials, under faults. It went forward, back, forward again, and was finished | 1.0 million requests |
 | `scripts/try-upgrade` from 0.3.1 | `plain`, `etcd-tls`, `cells` and `tls-cells` |
@@ -52,6 +53,29 @@ The faults were kills, pauses, partitions, lossy and slow links, slow and failed
 Each worker waits for a checkpoint that began after it had last asked the map. A job's slots are verified on each of the three ways through `derive`.
 
 The tests now have a cluster that 0.3.1 began and left in a crash, `samples/cluster-of-0.3.1.tar.xz`. It has an attachment, a cap, a reservation, a tenant, a rollback, two conversions and a drain behind it.
+
+## The last runs
+
+These used one build of all the round's work, from before the last mendings of the directory and of a restore's pin. No run had a lost write or a wrong answer.
+
+| Load | Result |
+|---|---|
+| A full, aged cell with credentials and three copies, under every kind of fault | Held in 670,000 requests |
+| The same on a real disk, with two copies | Held in 830,000 |
+| Twelve volumes with every kind of client | Held in 1.4 million |
+| An upgrade from 0.3.1 with credentials, which went back once | Held in 980,000 |
+| [The audit's](../audit/README.md) `mixed-3`, `destroy-2`, `blackout-3`, `full-2`, `cells-2`, `power-3`, `sharing-2` and `checked-jobs-3`, for 60 s each | 36 promises held in 490,000 answers and 174 faults. P52 broke at its [stated limit](../docs/reference/promises.md#limits), as in each earlier audit. The other 31 were not exercised |
+
+An author's run of the third load had ended as broken, through an error of the tester's. It insisted on resuming a forgotten node a second after that node's repair had ended, which the guide does not promise.
+It now accepts that refusal if no extent names the node. The same seed is in the table, but did not come to that fault.
+
+## Not tried
+
+- Speed. The machine was overloaded, and the builds were not release builds.
+- More than one machine, real disks that fail, and a real bucket.
+- The audit's other trials.
+- Imports of images and of NBD exports. Only instant restores were tried.
+- Moves under the recording clients. They were checked against a model, with one request at a time.
 
 ## The cipher
 
@@ -82,3 +106,5 @@ Each test that has changed since 8a610585 was compared with what it had been. No
 | The three that now also cut off only the gateway | They keep their former case |
 | `no_more_clones_are_made_than_…` | One successor still asks for 20 clones. The other asks instead that no room is left at the refusal |
 | `a_full_cell_refuses_only_the_volume_that_compresses_worse_…` | The gateway refuses now, and `space::swelling` checks what clients get |
+| The one of the ring's polling thread | That thread is gone. Its successor checks the same bytes on the threads that read now |
+| [The seeds' host and operator](replaced-tests-0.4.0.md#the-seeds-host-and-operator) | The same limits. A repeated read's wait counts from its first sending |
