@@ -72,6 +72,7 @@ A node punches no holes. In Weir's own code no function has over 1.2%.
 | A fill of the cache shares the slots' buffers, and makes only new checksums. It used to copy each slot twice | Copies fell from 5.3 to 3.2% of the nodes' time, and writes to files rose from 16.0 to 16.7. The halves' ratio was 0.986 |
 | A job gives its own node its parts without a connection | The jobs' thread took 27% less in one repair. The nodes as a whole did not change by more than the noise |
 | Devices are told the journal's fill only when it has changed, the journal is looked for from the end, and a summary that cannot fit is not encoded | Each was 0.4 to 0.9% of the profile at 4 KiB. None was timed |
+| A segment that closes without a summary looks each of its pieces up once | That step was 1.4% of the profile at 4 KiB. Not timed |
 
 | Idea | Why not |
 |---|---|

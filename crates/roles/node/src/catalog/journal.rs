@@ -77,27 +77,27 @@ impl Catalog {
     /// tables have those: without one, a copy would look short or empty, and yet intact.
     pub fn log_lengths_in(&mut self, segment: &SegmentContents) {
         let runs = segment.runs.iter().filter(|placed| placed.run.slots > 0);
-        self.log_lengths_of(runs.map(|placed| placed.run.piece).collect());
-        for logged in &segment.changes {
-            let id = logged.change.piece();
-            let open =
-                self.pieces.get(&id).filter(|piece| piece.state != State::Sealed && piece.has_record());
-            if let Some(piece) = open.filter(|piece| self.unsaved.is_dirty(id, piece.spindle)) {
+        let records = segment.changes.iter().map(|logged| (logged.change.piece(), false));
+        let mut mentions = Vec::from_iter(runs.map(|placed| (placed.run.piece, true)).chain(records));
+        mentions.sort_unstable();
+        for of_piece in mentions.chunk_by(|one, next| one.0 == next.0) {
+            let (id, has_record_here, has_slots_here) =
+                (of_piece[0].0, !of_piece[0].1, of_piece[of_piece.len() - 1].1);
+            let Some(piece) = self.pieces.get(&id).filter(|piece| piece.state != State::Sealed) else {
+                continue;
+            };
+            if has_slots_here && piece.length > piece.destaged
+                || has_record_here && piece.has_record() && self.unsaved.is_dirty(id, piece.spindle)
+            {
                 self.unsaved.unlogged.entry(id).or_insert(piece.spindle);
             }
         }
     }
 
     pub fn log_lengths(&mut self) {
-        self.log_lengths_of(self.pieces_after(None).map(|(id, _)| id).collect());
-    }
-
-    fn log_lengths_of(&mut self, mut pieces: Vec<PieceId>) {
-        pieces.sort_unstable();
-        pieces.dedup();
-        pieces.retain(|&id| self.length_to_log(id).is_some());
-        for id in &pieces {
-            self.unsaved.unlogged.entry(*id).or_insert(self.pieces[id].spindle);
+        let with_length = self.pieces_after(None).filter(|&(id, _)| self.length_to_log(id).is_some());
+        for (id, spindle) in Vec::from_iter(with_length.map(|(id, piece)| (id, piece.spindle))) {
+            self.unsaved.unlogged.entry(id).or_insert(spindle);
         }
     }
 
