@@ -18,6 +18,8 @@ A move uses the [one copy](mirrors.md#one-copy) of mirrors for each snapshot in 
 
 The source closes the volume (`Closing`), takes its last snapshot and describes it all (`Offered`). The target copies into a closed volume with a name of its own (`Copying`, `Whole`).
 The source gives up (`Departed`), the target takes the name and opens (`Arrived`), the source deletes, and the target forgets.
+From its departure on, the source holds lookups of the name instead of refusing them, and the directory names the target as soon as it has seen the arrival. A gateway whose cell denies a name asks the directory once more.
+Without all three, a client that came in the last step was told that the volume is closed, or that there is none.
 The last snapshot is exempt from the checks for room, since the cell may be full.
 
 ## Restored stores

@@ -106,6 +106,7 @@ impl ControllerState {
             && call.session.get().is_none_or(|it| self.sessions.contains_key(it))
             && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
+            && !self.has_departed(volume_name_of(&call.name))
             // Nobody knows yet whether a volume that is marked will be deleted.
             && volume.is_none_or(|volume| !self.volumes[volume].record.is_marked_for_deletion)
     }

@@ -140,7 +140,7 @@ impl Leader {
     pub async fn find_cell(&self, name: &str, tenant: Option<&str>) -> Answer<Option<CellId>> {
         let is_visible = |index: &VolumeIndex| tenant.is_none_or(|tenant| index.may_belong_to(name, tenant));
         let find = |volume_index: &VolumeIndex| match volume_index
-            .cell_of(name)
+            .cell_that_serves(name)
             .filter(|_| is_visible(volume_index))
         {
             Some(cell) => volume_index.has_listed(cell).then_some(Some(cell)),

@@ -88,8 +88,8 @@ impl Leader {
                         outcome => outcome,
                     }
                 }
-                // The records must show that a volume may arrive there, and later that it has.
-                Step::Depart(_) | Step::Delete => {
+                // The records must show that a volume may arrive there, later that it has, and last that it has left.
+                Step::Depart(_) | Step::Delete | Step::Forget => {
                     self.reconciler(own.other_cell).take_in_list(self).await?;
                     self.order(cell, &order(step, None)).await
                 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_commands::directory::{ChangeVolumes, Unsettled, VolumeList};
 use weir_commands::names::RenameVolume;
 use weir_commands::seen::Seen;
+use weir_commands::snapshots::volume_name_of;
 use weir_core::CellId;
 use weir_core::compat::Added;
 
@@ -67,6 +68,15 @@ impl VolumeIndex {
     /// Whether the cell's last list has shown why it keeps asking for another.
     pub fn is_known_to_be_unchecked(&self, cell: CellId) -> bool {
         self.unsettled.get(&cell).is_some_and(|it| it.is_restored || it.cells_compared == 0)
+    }
+
+    /// A volume that has arrived in another cell is recorded in the old one until that has deleted it.
+    pub fn cell_that_serves(&self, name: &str) -> Option<CellId> {
+        let (recorded, name) = (self.cell_of(name)?, volume_name_of(name));
+        let has_it = |to: &CellId| !self.is_restored(*to) && self.listings[to].names.contains_key(name);
+        let arrived =
+            self.arrivals().filter(|(_, it)| it.from == recorded && it.name.as_deref() == Some(name));
+        Some(arrived.map(|(to, _)| to).find(has_it).unwrap_or(recorded))
     }
 
     fn is_restored(&self, cell: CellId) -> bool {

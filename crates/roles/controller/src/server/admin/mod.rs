@@ -35,7 +35,7 @@ pub(super) use self::nodes::pass_on;
 use self::nodes::throttle;
 use self::queries::{answer_about_turn, find, list, list_in_scope, look_up, query, query_as};
 use self::settings::{change_admitted, change_if_unchanged};
-use self::shipments::{answer_letter, change_mirror, claim_shipments, inquire};
+use self::shipments::{answer_letter, change_mirror, claim_shipments, inquire, start_move};
 use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
 use super::commands::Commands;
 use super::cordons::{drain, once_recorders_have_followed, withdraw};
@@ -232,7 +232,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::CreateMirror(call, to) => answer(dispatcher, to, |state| state.create_mirror(call)),
         AdminCall::ChangeMirror(call, to) => dispatcher.answer(to, |leader| change_mirror(leader, call)),
         AdminCall::ListMirrors(call, to) => look_up(dispatcher, to, |state| state.list_mirrors(call.from)),
-        AdminCall::StartMove(call, to) => answer(dispatcher, to, |state| state.start_move(call)),
+        AdminCall::StartMove(call, to) => dispatcher.answer(to, |leader| start_move(leader, call)),
         AdminCall::CancelMove(call, to) => answer(dispatcher, to, |state| state.cancel_move(call)),
         AdminCall::DrainCell(call, to) => answer(dispatcher, to, |state| state.drain_cell(call)),
         AdminCall::ListMoves(_, to) => list(dispatcher, to, |state| state.list_moves()),

@@ -1,16 +1,18 @@
-//! The calls about shipments and mirrors that are held until there is something to say.
+//! The calls about shipments, mirrors and moves that are held until there is something to say.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_commands::admin::Fence;
 use weir_commands::mirrors::{ChangeMirror, Letter, MirrorChange, Reply};
+use weir_commands::moves::{MoveId, StartMove};
 use weir_commands::shipments::{ClaimShipments, Orders};
 use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
 use weir_wire::types::{NotActive, Outcome};
 
 use super::attachments::fence_after;
+use super::uses::once_unused;
 use crate::server::leader::Leader;
 
 const HOLD: Duration = Duration::from_secs(1);
@@ -72,4 +74,10 @@ pub async fn change_mirror(leader: Rc<Leader>, call: ChangeMirror) -> Outcome<bo
         }
     }
     Ok(outcome)
+}
+
+pub async fn start_move(leader: Rc<Leader>, call: StartMove) -> Outcome<MoveId> {
+    let ids = leader.look(|state| state.to_be_vacated_for(&call));
+    let check = |state: &ControllerState| state.check_has_no_client_to_move(&ids);
+    once_unused(&leader, None, &ids, check, |state| state.start_move(call)).await
 }

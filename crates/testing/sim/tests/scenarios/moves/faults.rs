@@ -9,7 +9,7 @@ use weir_commands::moves::Stage;
 use weir_metastore::Overwrite;
 use weir_sim::Machine::{self, Controller, Directory, Gateway, Mover};
 use weir_sim::Shape;
-use weir_sim::backups::Site;
+use weir_sim::backups::{Contents, Site};
 
 use super::{FIRST, SECOND_CELL, describe, start, two_cells, write, written};
 use crate::SECOND;
@@ -194,5 +194,21 @@ fn a_move_ends_whenever_the_directory_s_store_goes_back() {
         site.check_has_only(&["v"]);
         site.check_holds(&disk);
         assert_eq!(describe(&site, "v").cell, SECOND_CELL);
+    }
+}
+
+#[test]
+fn a_volume_moves_right_after_its_client_has_left_and_from_its_departure_on_no_client_is_refused() {
+    let site = two_cells();
+    let (cluster, disk) = (&site.cluster, written(&site, "v"));
+    for (step, to) in (0..24).zip([SECOND_CELL, FIRST].into_iter().cycle()) {
+        site.scribble(&disk, 1);
+        disk.disconnect();
+        cluster.wait("an order", site.client.move_volume(&"v".into(), to)).unwrap();
+        while matches!(site.moves_in(step as usize % 2)[..], [Stage::Closing | Stage::Offered]) {}
+        cluster.world.run_for(step * STEP / 4);
+        let seen = cluster.wait("a read", Contents::of(site.client.host(), "v")).unwrap();
+        assert!(seen == *disk.contents.borrow());
+        site.await_end_of_moves();
     }
 }

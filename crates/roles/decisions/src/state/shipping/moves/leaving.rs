@@ -29,6 +29,23 @@ impl ControllerState {
         all.find(|(_, it)| it.volume == volume).map(|(&id, it)| (id, it))
     }
 
+    /// Returns the volume and its snapshots, unless it is leaving already and has a mover as their client.
+    pub fn to_be_vacated_for(&self, call: &StartMove) -> Vec<VolumeId> {
+        let head = self.present_head(call.volume).ok().filter(|_| self.move_of(call.volume).is_none());
+        head.map(|it| self.renamed_with(it)).unwrap_or_default()
+    }
+
+    pub fn check_has_no_client_to_move(&self, ids: &[VolumeId]) -> Result<(), AdminError> {
+        self.check_unused(ids, ", since only a volume without clients is moved")
+    }
+
+    /// A client of such a volume or of its snapshots waits, since the other cell may be showing it as its own already.
+    pub(in crate::state) fn has_departed(&self, name: &str) -> bool {
+        let head = self.volumes.named(name).filter(|it| it.record.is_closed_for(ClosedFor::Leaving));
+        head.and_then(|it| self.move_of(it.record.lasting_id()))
+            .is_some_and(|(_, it)| matches!(it.stage, Stage::Departed(_)))
+    }
+
     pub fn start_move(
         &mut self,
         StartMove { id, volume, to, is_for_drain, .. }: StartMove,
@@ -80,7 +97,7 @@ impl ControllerState {
         record.check_is_open()?;
         self.volumes.check_keeps_tenant(name)?;
         all.iter().try_for_each(|&it| self.volumes.check_is_staying(it))?;
-        self.check_unused(&all, ", since only a volume without clients is moved")?;
+        self.check_has_no_client_to_move(&all)?;
         let mut holds =
             all.iter().filter_map(|&it| self.volumes[it].record.holds.get()).flat_map(|it| it.0.values());
         let why = if self.mirror_of(record.lasting_id()).is_some() {
@@ -261,6 +278,7 @@ impl ControllerState {
             }
         }
         self.remove_move(id);
+        self.cx.wake();
         self.shipping.moves.ended.push_front((id, outcome));
         self.shipping.moves.ended.truncate(ENDS_REMEMBERED);
     }
