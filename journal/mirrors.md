@@ -34,7 +34,7 @@ The rules are `Part`, which the product and `weir_model::mirrors` share. The mod
 | Which key? | A role of its own, which can have four snapshots of a volume kept | The backup role. It takes any number, and deletes other backups' |
 | The lag's clock? | The longer of the cell's clock and the time of day | The cell's alone. It stands still without a leader, and would hide a missed RPO |
 
-The model has crashes, late and repeated calls, two restores and two forced promotions. It finds each of eight planted flaws, and found none in the design.
+The model has crashes, late and repeated calls, two restores and two forced promotions. It finds each of nine planted flaws, and found none in the design.
 One flaw, a reply that outlives a change of part, did no harm at first. Only one call is under way at a time, so an old reply harms only together with a restore.
 
 A standby deletes its newest state only if the other site has had that too. This one rule keeps a failback's unsent writes, and what a restored primary has lost.
@@ -46,7 +46,7 @@ Backups had the same rule. Both now ask whether new blocks are about to be refus
 
 Tests by somebody else found three more, none of which needed a fault:
 
-- **A promotion at a site that had missed a forced one succeeded at once,** and said that it had every write. The model had no wish at a primary. A primary now asks too.
+- **A promotion at a site that had missed a forced one succeeded at once,** and said that it had every write. The model did not check what a promotion says. A primary now asks too, and the model has the stale primary that returns and is promoted.
 - **A client that only read stayed connected after a demotion,** and read old bytes. Closing a volume now disconnects every recorded client, and the fence waits for that.
 - **A new tenant's writes reached the old tenant's standby.** A mirrored volume now keeps its tenant.
 

@@ -13,6 +13,9 @@ use weir_commands::mirrors::{Part, Ticket, Wish};
 pub const ONE_WRITER: &str = "unless an operator has forced it, at most one site takes writes";
 pub const SWITCH_LOSES_NOTHING: &str = "without force or a restore, the primary has every write";
 pub const FAILBACK_KEEPS_ALL: &str = "without a restore, some volume or kept snapshot has each write";
+pub const PROMOTION_LACKS_NOTHING: &str =
+    "a promotion succeeds without force only if it lacks no write that the other site serves";
+const MEETS_ITS_SUCCESSOR: &str = "a primary that has missed a forced failover is refused its promotion";
 const SWITCHES: &str = "the second site is promoted without force";
 const FAILS_BACK: &str = "a failback keeps a write that the other site lacks";
 const RESUMES: &str = "a restored site serves again without force";
@@ -27,6 +30,7 @@ pub enum Flaw {
     UnsureTrustsALetter,
     OldRepliesCount,
     FailbackKeepsNothing,
+    StalePrimaryIsPromoted,
 }
 
 /// The numbers say how often each thing may happen.
@@ -61,6 +65,8 @@ struct Record {
 struct Reply {
     part: Part,
     offer: Option<Point>,
+    /// The writes of its volume, unless a failback was about to keep them. No letter says this, and only force makes it matter.
+    own: Contents,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -84,6 +90,8 @@ pub struct State {
     writes: u8,
     forces: u8,
     restores: u8,
+    has_misled: bool,
+    has_refused_a_primary: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,19 +130,23 @@ impl Mirrors {
     }
 
     fn take_letter(&self, site: &mut Site, from: Part) -> Reply {
-        let Record { part, newest, .. } = site.record;
+        let Record { part, newest, volume } = site.record;
         let is_last = |ticket| newest.is_some_and(|it| it.ticket == ticket && it.is_last);
         let part = match (part, from) {
             (Part::Unsure, Part::Standby) if self.has(Flaw::UnsureTrustsALetter) => Part::Primary,
             _ => part.called_by(from, is_last),
         };
         self.set_part(site, part);
-        Reply { part, offer: newest.filter(|_| part.sends()) }
+        Reply {
+            part,
+            offer: newest.filter(|_| part.sends()),
+            own: if part == Part::Rejoining || self.forces == 0 { 0 } else { volume },
+        }
     }
 
     fn hear(&self, state: &mut State, me: usize, wish: Option<Wish>) -> Option<()> {
         let site = &mut state.sites[me];
-        let (Reply { part: other, offer }, before) = (site.reply.take()?, site.record);
+        let (Reply { part: other, offer, own }, before) = (site.reply.take()?, site.record);
         let last = offer.filter(|it| it.is_last && Some(it.ticket) == before.newest.map(|it| it.ticket));
         let part = match (before.part, before.part.answered_by(other, wish, last.map(|it| it.ticket)), other)
         {
@@ -143,6 +155,11 @@ impl Mirrors {
             (_, part, _) => part,
         };
         self.set_part(site, part);
+        if wish == Some(Wish::Promote) && part == Part::Primary {
+            let is_granted = other.follows() || self.has(Flaw::StalePrimaryIsPromoted);
+            state.has_misled |= is_granted && own & !(before.volume | state.kept) != 0;
+            state.has_refused_a_primary |= !is_granted && other == Part::Primary;
+        }
         if let Some(offer) = offer.filter(|_| before.part == Part::Standby && part == Part::Standby) {
             site.record =
                 Record { part, volume: offer.contents, newest: Some(Point { is_last: false, ..offer }) };
@@ -227,7 +244,17 @@ impl Model for Mirrors {
             late: None,
         };
         let sites = [site(Part::Primary), site(Part::Standby)];
-        vec![State { sites, kept: 0, demotions: 0, cuts: 0, writes: 0, forces: 0, restores: 0 }]
+        vec![State {
+            sites,
+            kept: 0,
+            demotions: 0,
+            cuts: 0,
+            writes: 0,
+            forces: 0,
+            restores: 0,
+            has_misled: false,
+            has_refused_a_primary: false,
+        }]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<(usize, Step)>) {
@@ -251,6 +278,10 @@ impl Model for Mirrors {
             Property::always(FAILBACK_KEEPS_ALL, |_, it: &State| {
                 let [first, second] = it.sites.map(|site| site.record.volume);
                 it.restores > 0 || first | second | it.kept == it.all_writes()
+            }),
+            Property::always(PROMOTION_LACKS_NOTHING, |_, it: &State| it.restores > 0 || !it.has_misled),
+            Property::sometimes(MEETS_ITS_SUCCESSOR, |model: &Self, it: &State| {
+                model.forces == 0 || it.has_refused_a_primary
             }),
             Property::sometimes(SWITCHES, |_, it: &State| {
                 it.forces == 0 && it.sites[1].record.part == Part::Primary

@@ -1,5 +1,7 @@
 use stateright::{Checker, Model};
-use weir_model::mirrors::{FAILBACK_KEEPS_ALL, Flaw, Mirrors, ONE_WRITER, SWITCH_LOSES_NOTHING};
+use weir_model::mirrors::{
+    FAILBACK_KEEPS_ALL, Flaw, Mirrors, ONE_WRITER, PROMOTION_LACKS_NOTHING, SWITCH_LOSES_NOTHING,
+};
 
 fn scenes(flaw: Option<Flaw>) -> [Mirrors; 3] {
     [
@@ -30,6 +32,7 @@ fn every_planted_flaw_breaks_a_promise() {
         (UnsureTrustsALetter, 1, ONE_WRITER),
         (OldRepliesCount, 1, ONE_WRITER),
         (FailbackKeepsNothing, 2, FAILBACK_KEEPS_ALL),
+        (StalePrimaryIsPromoted, 2, PROMOTION_LACKS_NOTHING),
     ] {
         let enough = stateright::HasDiscoveries::AnyOf([promise].into());
         let checked = scenes(Some(flaw))[scene].checker().finish_when(enough).spawn_bfs().join();

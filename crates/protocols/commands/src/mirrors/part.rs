@@ -44,6 +44,11 @@ impl Part {
         matches!(self, Self::Standby | Self::Claiming(_) | Self::Yielded(_))
     }
 
+    /// Whether the other site's promotion lacks no write of this one, but those that a failback keeps as a snapshot.
+    pub fn follows(self) -> bool {
+        self.receives() || self == Self::Rejoining
+    }
+
     /// A state `is_last` if it was taken after the fence of the present demotion.
     pub fn called_by(self, other: Self, is_last: impl FnOnce(Ticket) -> bool) -> Self {
         match (self, other) {

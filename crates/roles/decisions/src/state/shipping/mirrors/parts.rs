@@ -176,7 +176,7 @@ impl ControllerState {
         let why = match (wish, new, other) {
             _ if check.is_err() => return check.unwrap_or_else(|why| self.mirror_mut(id).refuse_wish(why)),
             (None, ..) | (Some(Wish::FailBack), Part::Rejoining, _) => None,
-            (Some(Wish::Promote), Part::Primary, _) if !other.receives() && other != Part::Rejoining => {
+            (Some(Wish::Promote), Part::Primary, _) if !other.follows() => {
                 let why = "both sites have been the primary, so each may lack writes of the other. Give `weir mirror \
                            failback` at the site that is to follow";
                 return self.mirror_mut(id).refuse_wish(refusal!(MirrorConflict, "{why}"));
