@@ -1,7 +1,8 @@
-//! Real [buckets](weir_host::bucket): S3, or a folder.
+//! Real [buckets](weir_host::bucket): S3, a folder, or a web server.
 //!
 //! It may touch the network and files, on threads of its own, and sees no key but S3's.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,15 +10,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{TryStreamExt, future};
 use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::http::HttpBuilder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, StaticCredentialProvider,
+    ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    StaticCredentialProvider,
 };
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
-use weir_host::bucket::{AccessKey, Address, Bucket, BucketError, Object, OpenBucket, Pending};
+use weir_host::bucket::{AccessKey, Address, Bucket, BucketError, Object, OpenBucket, Part, Pending};
 
 const THREADS: usize = 2;
 /// Nothing is sent back while a pack goes up, and this lets eight of them share a link of 10 Mbit/s.
@@ -38,19 +41,31 @@ pub fn opener(timeout: Duration) -> std::io::Result<OpenBucket> {
 }
 
 fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Error> {
+    let options = |url: &str| {
+        let is_plain = url.starts_with("http://");
+        ClientOptions::new()
+            .with_timeout(timeout)
+            .with_allow_http(is_plain)
+            .with_no_system_certificates(is_plain)
+    };
+    let retry = RetryConfig { max_retries: RETRIES, retry_timeout: 2 * timeout, ..Default::default() };
     let (bucket, prefix, endpoint, region, AccessKey { id, secret }) = match address {
         Address::Folder(path) => {
             return Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
+        }
+        Address::Web(url) => {
+            return Ok(Arc::new(
+                HttpBuilder::new()
+                    .with_url(url)
+                    .with_client_options(options(url))
+                    .with_retry(retry)
+                    .build()?,
+            ));
         }
         Address::S3 { bucket, prefix, endpoint, region, access } => {
             (bucket, prefix, endpoint, region, access)
         }
     };
-    let is_plain = endpoint.as_ref().is_some_and(|it| it.starts_with("http://"));
-    let options = ClientOptions::new()
-        .with_timeout(timeout)
-        .with_allow_http(is_plain)
-        .with_no_system_certificates(is_plain);
     // Without credentials of its own, the builder would ask the machine's metadata service for some.
     let credential =
         AwsCredential { key_id: id.clone(), secret_key: String::from_utf8_lossy(secret).into(), token: None };
@@ -58,8 +73,8 @@ fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Er
         .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
         .with_bucket_name(bucket)
         .with_region(region)
-        .with_client_options(options)
-        .with_retry(RetryConfig { max_retries: RETRIES, retry_timeout: 2 * timeout, ..Default::default() });
+        .with_client_options(options(endpoint.as_deref().unwrap_or_default()))
+        .with_retry(retry);
     if let Some(endpoint) = endpoint {
         builder = builder.with_endpoint(endpoint);
     }
@@ -111,6 +126,26 @@ impl Bucket for Store {
         self.run(path, async |store, path| match store.get(&path).await {
             Err(Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?)),
+        })
+    }
+
+    fn get_part(&self, path: String, range: Range<u64>) -> Pending<'_, Option<Part>> {
+        let part = |meta: ObjectMeta, data| {
+            let version = meta.e_tag.unwrap_or_else(|| meta.last_modified.to_string());
+            Some(Part { data, object_bytes: meta.size, version })
+        };
+        self.run(path, async move |store, path| {
+            match store
+                .get_opts(&path, GetOptions { range: Some(range.clone().into()), ..Default::default() })
+                .await
+            {
+                Ok(found) => Ok(part(found.meta.clone(), found.bytes().await?)),
+                Err(Error::NotFound { .. }) => Ok(None),
+                Err(why) => match store.head(&path).await {
+                    Ok(meta) if meta.size <= range.start => Ok(part(meta, Bytes::new())),
+                    _ => Err(why),
+                },
+            }
         })
     }
 

@@ -1,6 +1,7 @@
 //! A store of whole objects, such as an S3 bucket or a folder.
 
 use std::fmt;
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -13,6 +14,8 @@ pub enum Address {
     Folder(String),
     /// There is no such address without credentials, so none are ever looked for elsewhere.
     S3 { bucket: String, prefix: String, endpoint: Option<String>, region: String, access: AccessKey },
+    /// The URL of a folder on a web server, which is only read.
+    Web(String),
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,7 @@ impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Folder(path) => write!(f, "file://{path}"),
+            Self::Web(url) => f.write_str(url),
             Self::S3 { bucket, prefix, endpoint: None, .. } => write!(f, "s3://{bucket}/{prefix}"),
             Self::S3 { bucket, prefix, endpoint: Some(at), .. } => {
                 write!(f, "s3://{bucket}/{prefix} at {at}")
@@ -51,11 +55,20 @@ pub struct Object {
     pub bytes: u64,
 }
 
+pub struct Part {
+    pub data: Bytes,
+    pub object_bytes: u64,
+    /// This changes when the object is replaced.
+    pub version: String,
+}
+
 pub type Pending<'a, T> = LocalBoxFuture<'a, Result<T, BucketError>>;
 
 /// A change is atomic, and once it has returned it is durable and seen by every later request.
 pub trait Bucket {
     fn get(&self, path: String) -> Pending<'_, Option<Bytes>>;
+    /// The part stops short at the object's end. The `range` is not empty.
+    fn get_part(&self, path: String, range: Range<u64>) -> Pending<'_, Option<Part>>;
     fn put(&self, path: String, data: Bytes) -> Pending<'_, ()>;
     /// Returns false, and changes nothing, if there is such an object.
     fn create(&self, path: String, data: Bytes) -> Pending<'_, bool>;

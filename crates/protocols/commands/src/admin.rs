@@ -18,6 +18,7 @@ use crate::guarded::{
     RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
 use crate::holds::ChangeHold;
+use crate::hydration::{FindOwner, Foreign, InspectForeign, Owner, StartImport};
 use crate::mirrors::{
     ChangeMirror, CreateMirror, DescribeForMirror, Description, InquireAtRemote, Letter, ListMirrors,
     MirrorReport, Reply, TryRemote,
@@ -118,6 +119,9 @@ weir_rpc::service! {
         2451: CancelMove by Operator | Platform => Outcome<()>,
         2452: DrainCell by Operator => Outcome<()>,
         2453: ListMoves by Controller | Operator | Platform | Backup | Reader => Answer<Moves>,
+        2460: InspectForeign by Operator => Outcome<Option<Foreign>>,
+        2461: StartImport by Operator => Outcome<ShipmentReport>,
+        2462: FindOwner by Mover => Answer<Option<Owner>>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
         446: FlattenVolume by Operator | Platform => Outcome<()>,

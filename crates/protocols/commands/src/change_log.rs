@@ -157,7 +157,7 @@ impl AdminCall {
             Self::StartShipment(call, _) => {
                 let (name, verb) = match &call.order {
                     Order::BackUp(volume) => (name_of(*volume), "back up to".into()),
-                    Order::Restore { backup, volume } => {
+                    Order::Restore { backup, volume, .. } => {
                         (volume.clone(), format!("restore {} from", backup.name))
                     }
                     Order::Verify(backup) => (backup.name.clone(), "verify at".into()),
@@ -173,6 +173,9 @@ impl AdminCall {
             ),
             Self::ChangeMirror(call, _) => {
                 Change::of([call.mirror.to_string()], format!("{:?}", call.change))
+            }
+            Self::StartImport(call, _) => {
+                Change::of([call.volume.clone()], format!("from {}", call.source.url))
             }
             Self::StartMove(call, _) => Change::of([name_of(call.volume)], format!("to cell {}", call.to)),
             Self::CancelMove(call, _) => Change::of([name_of(call.volume)], ""),

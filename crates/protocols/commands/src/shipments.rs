@@ -11,6 +11,7 @@ use weir_wire::{AdminError, refusal};
 
 use crate::copies::{CopyWork, Remote};
 use crate::holds::SnapshotIdentity;
+use crate::hydration::{Foreign, HydrationWork};
 use crate::mirrors::{DescribeForMirror, Description, Letter, Reply};
 use crate::schedules::Plan;
 use crate::snapshots::parse_snapshot_name;
@@ -135,6 +136,8 @@ pub enum Order {
     Restore {
         backup: Backup,
         volume: String,
+        /// The volume takes clients meanwhile.
+        is_instant: bool,
     },
     Verify(Backup),
     /// Without a place, only the name is taken away.
@@ -176,6 +179,7 @@ pub enum Kind {
     Deletion,
     /// A snapshot of another cell or cluster is copied into a volume.
     Copy,
+    Import,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,6 +197,8 @@ pub struct ShipmentReport {
     pub total_bytes: u64,
     /// What it is waiting for, or why its last try has failed.
     pub setback: Option<String>,
+    /// A hydration cannot end until somebody has mended this.
+    pub fault: Option<AdminError>,
     pub end: Option<Result<(), AdminError>>,
 }
 
@@ -312,6 +318,8 @@ pub enum Question {
     Volumes(Remote, DescribeForMirror),
     /// It goes to that cell of each of the remotes, and one that knows the mirror replies.
     Letter(Vec<Remote>, CellId, Letter),
+    /// The URL of a disk that is to be imported.
+    Foreign(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -320,6 +328,7 @@ pub enum Found {
     Volumes(Description),
     /// It has the name of the remote.
     Reply(String, Reply),
+    Foreign(Foreign),
 }
 
 /// A mover's only call for work. It renews its leases, says how far it is, and is held for a moment unless there is news.
@@ -344,6 +353,7 @@ pub struct Report {
     pub saved_bytes: u64,
     /// What it has taken from its source under this lease.
     pub read_bytes: u64,
+    pub fault: Option<AdminError>,
     pub end: Option<Result<(), Setback>>,
 }
 
@@ -384,6 +394,7 @@ pub struct Assignment {
 pub enum Work {
     Bucket(Target, BucketWork),
     Copy(CopyWork),
+    Hydrate(HydrationWork),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Copies what a source has and a sink lacks. Every kind of shipment that moves data goes through here.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_wire::AdminError;
 
 use crate::mover::{Mover, Result};
 use crate::section::{Blocks, Parcel, SECTION_BYTES};
 
 /// Changes are listed for this many sections at a time, which is 1 GiB.
-const SECTIONS_PER_WINDOW: u64 = 64;
+pub const SECTIONS_PER_WINDOW: u64 = 64;
 const SECTIONS_IN_FLIGHT: usize = 8;
 /// A crash costs about this much work.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -46,6 +47,9 @@ pub struct Progress {
     pub done_bytes: Cell<u64>,
     pub saved_bytes: Cell<u64>,
     pub read_bytes: Cell<u64>,
+    /// A hydration goes on past what it cannot read. These say where it has first done so, and why it cannot end.
+    pub first_gap: Cell<Option<u64>>,
+    pub fault: RefCell<Option<AdminError>>,
 }
 
 /// The `range` begins with a section, or is empty. All of it is durable when this returns.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use futures::future::{Either, select};
 use weir_admin::Client;
-use weir_commands::shipments::{Assignment, ClaimShipments, Found, Orders, Report};
+use weir_commands::shipments::{Assignment, ClaimShipments, Found, Orders, Report, Work};
 use weir_core::compat::Gate;
 use weir_host::{Signal, Task};
 use weir_wire::{AdminError, ErrorCode};
@@ -29,6 +29,9 @@ struct Desk {
     shipments: BTreeMap<u64, (Rc<Progress>, Running<Result<()>>)>,
     inquiries: BTreeMap<u64, Running<std::result::Result<Found, AdminError>>>,
     pace: Rc<Pace>,
+    /// Without a leader it cannot know whether guests need the spindles, or whether its work is still wanted. So it goes on only
+    /// with hydrations, which guests are waiting for.
+    without_leader: Orders,
     /// Whether a task has ended since the last call was made.
     has_news: Rc<(Cell<bool>, Signal)>,
 }
@@ -48,8 +51,7 @@ pub async fn serve(mover: &Rc<Mover>, cell: &Client) -> Infallible {
         if let (Err(why), true) = (&answer, std::mem::replace(&mut trouble, new_trouble) != new_trouble) {
             tracing::warn!(%why, "a cell gives no work");
         }
-        // Without a leader it cannot know whether guests need the spindles, or whether its work is still wanted.
-        desk.follow(mover, answer.unwrap_or_default());
+        desk.follow(mover, answer.unwrap_or_else(|_| desk.without_leader.clone()));
         if !is_answered {
             mover.host.sleep(BETWEEN_TRIES).await;
         }
@@ -61,7 +63,8 @@ impl Desk {
         let reports = self.shipments.iter().map(|(&lease, (progress, running))| Report {
             lease,
             done_bytes: progress.done_bytes.get(),
-            saved_bytes: progress.saved_bytes.get(),
+            saved_bytes: progress.saved_bytes.get().min(progress.first_gap.get().unwrap_or(u64::MAX)),
+            fault: progress.fault.borrow().clone(),
             read_bytes: progress.read_bytes.get(),
             end: running.outcome.borrow().clone(),
         });
@@ -80,6 +83,9 @@ impl Desk {
 
     fn follow(&mut self, mover: &Rc<Mover>, Orders { assignments, inquiries, spindles }: Orders) {
         self.pace.set(spindles);
+        let hydrations =
+            assignments.iter().filter(|it| matches!(it.work, Work::Hydrate(_))).cloned().collect();
+        self.without_leader = Orders { assignments: hydrations, inquiries: Vec::new(), spindles };
         mover.shipments.update(|count| count + assignments.len() as u64 - self.shipments.len() as u64);
         let (mut shipments, mut open) =
             (std::mem::take(&mut self.shipments), std::mem::take(&mut self.inquiries));

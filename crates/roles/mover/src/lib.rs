@@ -1,12 +1,14 @@
 //! The mover, which copies snapshots to buckets and back, and to other cells and clusters. It stores nothing, so it may be killed at any time.
 //!
-//! It may touch controllers, gateways as an NBD client, and buckets. It sees plain blocks and the keys of backups, but no node,
+//! It may touch controllers, gateways, buckets and the disks that are imported. It sees plain blocks and the keys of backups, but no node,
 //! slot or key of a volume.
 //!
 //! [`leases`] asks each cell for work, and [`shipment`] does one piece of it. That [copies](copy) from a source to a sink. Each is
 //! a [`volume`] or a backup in a [`vault`]. [`replica`] copies between volumes, and [`remotes`] reaches other clusters.
+//! [`hydration`] supplies a volume that is in use.
 
 mod copy;
+mod hydration;
 mod leases;
 mod mover;
 mod pace;
@@ -32,6 +34,8 @@ use crate::mover::{BETWEEN_TRIES, Mover};
 
 /// All shipments together have this many sections in memory, each at most three times.
 const SECTIONS_IN_MEMORY: usize = 16;
+/// The other hydrations only fetch what guests wait for, so that some volumes are whole soon.
+const HYDRATIONS_AT_ONCE: usize = 4;
 
 pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: Monitor) -> Infallible {
     let client = Rc::new(Client::at(&host, &config.cluster));
@@ -51,6 +55,7 @@ pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: M
         config,
         open_bucket,
         sections,
+        hydrations: Semaphore::new(HYDRATIONS_AT_ONCE),
         answering_cells,
         shipments,
         copied_bytes,

@@ -33,6 +33,7 @@ pub struct Mover {
     pub config: Config,
     pub open_bucket: OpenBucket,
     pub sections: Semaphore,
+    pub hydrations: Semaphore,
     /// How many cells have answered its last call.
     pub answering_cells: Cell<usize>,
     pub shipments: Cell<u64>,

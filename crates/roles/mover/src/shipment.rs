@@ -8,6 +8,8 @@ use weir_commands::shipments::{
 use weir_wire::{AdminError, refusal};
 
 use crate::copy::{Nowhere, Progress, copy};
+use crate::hydration::foreign::Disk;
+use crate::hydration::hydrate;
 use crate::mover::{Mover, Result};
 use crate::pace::Pace;
 use crate::remotes;
@@ -16,15 +18,11 @@ use crate::section::SECTION_BYTES;
 use crate::vault::{Reader, Vault, Writer};
 use crate::volume::{Export, Filling, Snapshot};
 
-fn vault_of(mover: &Mover, target: &Target) -> Result<Vault> {
-    let bucket = (mover.open_bucket)(&target.address).map_err(|why| Setback::Passing(why.0))?;
-    Ok(Vault::new(&mover.host, bucket, target.key))
-}
-
 pub async fn carry_out(mover: Rc<Mover>, pace: Rc<Pace>, progress: Rc<Progress>, work: Work) -> Result<()> {
     match work {
         Work::Bucket(target, work) => use_bucket(&mover, &pace, &progress, &target, work).await,
         Work::Copy(work) => replicate(&mover, &pace, &progress, work).await,
+        Work::Hydrate(work) => hydrate(&mover, &pace, &progress, work).await,
     }
 }
 
@@ -35,7 +33,7 @@ async fn use_bucket(
     target: &Target,
     work: BucketWork,
 ) -> Result<()> {
-    let vault = vault_of(mover, target)?;
+    let vault = Vault::at(mover, target)?;
     vault.check_label().await?;
     match work {
         BucketWork::BackUp { backup, export, base } => {
@@ -91,6 +89,13 @@ pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result
         Question::Volumes(remote, call) => {
             remotes::describe(&mover.host, &mover.remotes, &remote, &call).await.map(Found::Volumes)
         }
+        Question::Foreign(url) => match Disk::find(&mover, &url).await {
+            Ok(disk) => Ok(Found::Foreign(disk.found)),
+            Err(Setback::Passing(why)) => {
+                Err(refusal!(SourceUnavailable, "mover {} cannot read {why}", mover.config.name))
+            }
+            Err(Setback::Final(why)) => Err(why),
+        },
         Question::Letter(to, cell, letter) => {
             let (remote, reply) = remotes::deliver(&mover.host, &mover.remotes, &to, cell, &letter).await?;
             Ok(Found::Reply(remote, reply))
@@ -104,7 +109,7 @@ async fn look_into(
     selection: Option<Selection>,
 ) -> std::result::Result<Finding, AdminError> {
     let look = async {
-        let vault = vault_of(&mover, &target)?;
+        let vault = Vault::at(&mover, &target)?;
         match selection {
             Some(selection) => vault.find(selection).await,
             None => vault.prepare().await.map(|()| Finding::default()),

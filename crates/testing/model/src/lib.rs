@@ -35,6 +35,7 @@ pub mod credit_revision;
 mod cut;
 pub mod fences;
 pub mod grants;
+pub mod hydration;
 pub mod leases;
 pub mod mirrors;
 pub mod moves;

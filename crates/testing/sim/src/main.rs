@@ -118,6 +118,9 @@ struct Kind {
     /// Volumes go back and forth between cells, while every process dies.
     #[arg(long, group = "twist")]
     moves: bool,
+    /// Guests use volumes that are being restored or imported, while every process dies.
+    #[arg(long, group = "twist")]
+    hydration: bool,
 }
 
 impl Kind {
@@ -126,6 +129,7 @@ impl Kind {
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
             _ if self.backups => weir_sim::backups::run_with_backups(seed),
+            _ if self.hydration => weir_sim::backups::run_with_hydration(seed),
             _ if self.moves => weir_sim::moves::run_with_moves(seed),
             _ if self.mirrors => weir_sim::mirrors::run_with_mirrors(seed),
             _ if self.resting => weir_sim::run_resting(seed),
@@ -157,6 +161,7 @@ impl Kind {
             (self.backups, "--backups"),
             (self.mirrors, "--mirrors"),
             (self.moves, "--moves"),
+            (self.hydration, "--hydration"),
             (self.resting, "--resting"),
             (self.commands, "--commands"),
             (self.lifelike, "--lifelike"),

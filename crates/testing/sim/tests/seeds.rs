@@ -54,6 +54,14 @@ fn every_restored_volume_is_one_snapshot_of_its_source() {
 }
 
 #[test]
+fn a_hydrating_volume_reads_as_its_source_and_its_writes() {
+    for seed in drawn(0..8) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::backups::run_with_hydration(seed));
+        assert!(outcome.is_ok(), "replay with: {} --hydration", replay_command(seed));
+    }
+}
+
+#[test]
 fn volumes_that_move_between_cells_lose_nothing() {
     for seed in drawn(0..8) {
         let outcome = std::panic::catch_unwind(|| weir_sim::moves::run_with_moves(seed));

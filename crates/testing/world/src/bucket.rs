@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use rand::Rng;
 use weir_host::Host;
-use weir_host::bucket::{Bucket, BucketError, Object, Pending};
+use weir_host::bucket::{Bucket, BucketError, Object, Part, Pending};
 
 const LONGEST_LATENCY: Duration = Duration::from_millis(8);
 /// A request that has timed out may still arrive this much later.
@@ -23,6 +23,8 @@ pub struct SimBucket(Rc<Shared>);
 struct Shared {
     host: Host,
     objects: RefCell<BTreeMap<String, Bytes>>,
+    /// How often each has been tampered with.
+    versions: RefCell<BTreeMap<String, u64>>,
     requests: Cell<u64>,
     written_bytes: Cell<u64>,
     failing_share: Cell<f64>,
@@ -31,8 +33,15 @@ struct Shared {
 impl SimBucket {
     /// The `host` is one that never dies.
     pub fn new(host: &Host) -> Self {
-        let (objects, requests, written_bytes, failing_share) = Default::default();
-        Self(Rc::new(Shared { host: host.clone(), objects, requests, written_bytes, failing_share }))
+        let (objects, versions, requests, written_bytes, failing_share) = Default::default();
+        Self(Rc::new(Shared {
+            host: host.clone(),
+            objects,
+            versions,
+            requests,
+            written_bytes,
+            failing_share,
+        }))
     }
 
     /// How many requests have been sent.
@@ -55,6 +64,7 @@ impl SimBucket {
 
     /// Replaces or removes an object behind everybody's back.
     pub fn tamper(&self, path: &str, data: Option<Bytes>) {
+        *self.0.versions.borrow_mut().entry(path.into()).or_default() += 1;
         match data {
             Some(data) => self.0.objects.borrow_mut().insert(path.into(), data),
             None => self.0.objects.borrow_mut().remove(path),
@@ -91,6 +101,15 @@ impl Shared {
 impl Bucket for SimBucket {
     fn get(&self, path: String) -> Pending<'_, Option<Bytes>> {
         self.send(move |it| it.objects.borrow().get(&path).cloned())
+    }
+
+    fn get_part(&self, path: String, range: std::ops::Range<u64>) -> Pending<'_, Option<Part>> {
+        self.send(move |it| {
+            let whole = it.objects.borrow().get(&path)?.clone();
+            let [start, end] = [range.start, range.end].map(|at| whole.len().min(at as usize));
+            let version = it.versions.borrow().get(&path).copied().unwrap_or(0).to_string();
+            Some(Part { data: whole.slice(start..end), object_bytes: whole.len() as u64, version })
+        })
     }
 
     fn put(&self, path: String, data: Bytes) -> Pending<'_, ()> {

@@ -17,7 +17,7 @@ impl Client {
         export: &str,
         bitmap: &str,
     ) -> Result<Self, ClientError> {
-        Self::open(host, address, export, &[dirty_bitmap::PREFIX, bitmap].concat()).await
+        Self::open(host, host.tls(), address, export, &[dirty_bitmap::PREFIX, bitmap].concat()).await
     }
 
     /// Returns the ranges of bytes that an export's `bitmap` marks as changed, in order, over a connection of its own.

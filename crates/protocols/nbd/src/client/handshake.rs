@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::{Buf, BufMut, BytesMut};
 use weir_core::Role;
 use weir_host::net::Stream;
+use weir_host::tls::Tls;
 use weir_host::{Host, Inbox};
 
 use super::ClientError;
@@ -17,14 +18,15 @@ use crate::send::send;
 const GREETING_BYTES: usize = 18;
 const REPLY_HEADER_BYTES: usize = 20;
 
-/// Connects, starts TLS if the host has credentials, and opens `export`, with structured replies and block status
-/// in `context` if the server has them. Returns its size too.
+/// Connects, starts TLS if it is given credentials, and opens `export`, with structured replies and block status
+/// in `context` if the server has them. Returns its size too, and whether the server has that context.
 pub async fn open(
     host: &Host,
+    tls: Option<&dyn Tls>,
     address: &str,
     export: &str,
     context: &str,
-) -> Result<(Rc<dyn Stream>, Inbox, ExportInfo), ClientError> {
+) -> Result<(Rc<dyn Stream>, Inbox, (ExportInfo, bool)), ClientError> {
     let mut stream = host.connect(address).await?;
     let mut inbox = Inbox::new(stream.clone());
     let mut greeting = inbox.take(GREETING_BYTES).await?;
@@ -35,7 +37,7 @@ pub async fn open(
     }
     let mut out = BytesMut::new();
     out.put_u32(handshake_flag::FIXED_NEWSTYLE.into());
-    if let Some(tls) = host.tls() {
+    if let Some(tls) = tls {
         put_option(&mut out, option::STARTTLS, &[]);
         send(&*stream, &out.split()).await?;
         if !matches!(take_reply(&mut inbox).await?, (option::STARTTLS, option_reply::ACK, _)) {
@@ -66,12 +68,13 @@ async fn take_reply(inbox: &mut Inbox) -> Result<(u32, u32, BytesMut), ClientErr
     Ok((answered, kind, inbox.take(length).await?))
 }
 
-async fn take_info(inbox: &mut Inbox, export: &str) -> Result<ExportInfo, ClientError> {
-    let mut told = None;
+async fn take_info(inbox: &mut Inbox, export: &str) -> Result<(ExportInfo, bool), ClientError> {
+    let (mut told, mut has_context) = (None, false);
     loop {
         let (answered, kind, body) = take_reply(inbox).await?;
         let mut fields = Fields(&body);
         match kind {
+            option_reply::META_CONTEXT => has_context = true,
             // We can do without the other options, and each later reply says which form it has.
             _ if answered != option::GO => {}
             option_reply::INFO if fields.u16() == Some(info::EXPORT) => {
@@ -81,7 +84,11 @@ async fn take_info(inbox: &mut Inbox, export: &str) -> Result<ExportInfo, Client
                     offers_multi_conn: flags & export_flag::MULTI_CONN != 0,
                 });
             }
-            option_reply::ACK => return told.ok_or(ClientError::Protocol("an export with no size")),
+            option_reply::ACK => {
+                return told
+                    .map(|it| (it, has_context))
+                    .ok_or(ClientError::Protocol("an export with no size"));
+            }
             _ if kind & option_reply::ERROR == 0 => {}
             _ if body.is_empty() => return Err(ClientError::Refused(format!("cannot open {export:?}"))),
             _ => return Err(ClientError::Refused(String::from_utf8_lossy(&body).into())),

@@ -18,6 +18,7 @@ use futures::TryFutureExt;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use weir_host::net::Stream;
+use weir_host::tls::Tls;
 use weir_host::{Host, Inbox, Outbox, Task};
 
 use self::reply::{Chunk, Reply};
@@ -57,6 +58,7 @@ pub struct Span {
 pub struct Client {
     connection: Rc<Connection>,
     export: ExportInfo,
+    has_status: bool,
     _tasks: [Task; 2],
 }
 
@@ -74,11 +76,23 @@ struct Outstanding {
 
 impl Client {
     pub async fn connect(host: &Host, address: &str, export: &str) -> Result<Self, ClientError> {
-        Self::open(host, address, export, allocation::NAME).await
+        Self::open(host, host.tls(), address, export, allocation::NAME).await
     }
 
-    async fn open(host: &Host, address: &str, export: &str, context: &str) -> Result<Self, ClientError> {
-        let (stream, mut inbox, export) = handshake::open(host, address, export, context).await?;
+    /// Connects to a server that is none of the cluster's, and so has no use for its credentials.
+    pub async fn in_the_clear(host: &Host, address: &str, export: &str) -> Result<Self, ClientError> {
+        Self::open(host, None, address, export, allocation::NAME).await
+    }
+
+    async fn open(
+        host: &Host,
+        tls: Option<&dyn Tls>,
+        address: &str,
+        export: &str,
+        context: &str,
+    ) -> Result<Self, ClientError> {
+        let (stream, mut inbox, (export, has_status)) =
+            handshake::open(host, tls, address, export, context).await?;
         let connection = Rc::new(Connection {
             stream,
             outbox: Outbox::default(),
@@ -98,7 +112,7 @@ impl Client {
                 }
             }
         });
-        Ok(Self { connection, export, _tasks: [writer, reader] })
+        Ok(Self { connection, export, has_status, _tasks: [writer, reader] })
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -107,6 +121,11 @@ impl Client {
 
     pub fn export(&self) -> ExportInfo {
         self.export
+    }
+
+    /// Whether the server answers requests for block status.
+    pub fn has_status(&self) -> bool {
+        self.has_status
     }
 
     pub fn read(&self, offset: u64, bytes: u32) -> impl Future<Output = Result<Bytes, ClientError>> + use<> {

@@ -1,5 +1,6 @@
-//! The calls that other gateways make to a volume's owner, to forward their clients' requests.
+//! The calls that other gateways make to a volume's owner, to forward their clients' requests, and those that movers make.
 
+pub mod hydration;
 pub mod outline;
 
 use std::time::Duration;
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{Epoch, FencingToken, VolumeId};
 
+use crate::forward::hydration::{AskWhatIsWanted, Supply, SupplyError};
 use crate::forward::outline::{Level, Source};
 use crate::types::writers::AttachmentId;
 
@@ -18,6 +20,8 @@ weir_rpc::service! {
         1621: WithdrawOpening by Gateway => (),
         1841: HoldVolume by Gateway => bool,
         1790: OfferToGiveWay by Gateway => Rivalry,
+        2463: AskWhatIsWanted by Mover => Result<Vec<u64>, SupplyError>,
+        2464: Supply by Mover => Result<(), SupplyError>,
     }
 }
 

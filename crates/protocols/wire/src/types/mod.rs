@@ -23,4 +23,4 @@ pub use counters::Counters;
 pub use extent::{Cold, Contents, Extent, ExtentState, Origin, Repeats, Worker};
 pub use lease::{LEASE, LEASE_MARGIN, SHORT_LEASE};
 pub use process::{ByCause, NodeLoad, NodeState, Portal, ProcessRole};
-pub use volume::{Keeping, VolumeInfo};
+pub use volume::{Hydration, Keeping, VolumeInfo};

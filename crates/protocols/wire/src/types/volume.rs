@@ -34,6 +34,16 @@ pub struct VolumeInfo {
     pub is_flattening: bool,
     /// It has been deleted, and is only kept in case it is wanted back, or for its clones. Its owner must serve no client.
     pub is_deleted: bool,
+    pub hydration: Added<11, Hydration>,
+}
+
+/// The mark of a volume that is used while a mover supplies the blocks of its source. Until that has ended, a hole stands for
+/// the source's block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hydration {
+    pub source_bytes: u64,
+    /// No mover will come any more, so a hole gives an error.
+    pub is_given_up: bool,
 }
 
 impl VolumeInfo {

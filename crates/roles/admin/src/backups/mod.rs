@@ -1,9 +1,11 @@
 //! Backups. A command only gives orders: movers reach the buckets, and go on if the command dies.
 
+mod imports;
 mod schedules;
 mod shipments;
 mod targets;
 
+pub use imports::Import;
 pub use schedules::BackupSchedule;
 use serde::Serialize;
 pub use shipments::{Shipment, State};
@@ -43,6 +45,8 @@ pub struct Restore {
     pub tenant: Option<String>,
     /// By default, it is the cell with the most room.
     pub cell: Option<CellId>,
+    /// The volume takes clients while it is being restored.
+    pub is_instant: bool,
 }
 
 impl Client {
@@ -150,15 +154,17 @@ impl Client {
         cell.start_shipment(id, target, Order::Delete { name: name.into(), place }).await
     }
 
-    /// The volume is there at once, but nobody can use it until the shipment has succeeded.
+    /// The volume is there at once, but unless the restore is instant, nobody can use it until the shipment has succeeded.
     pub async fn restore_backup(&self, request: &RequestId, restore: Restore) -> Result<Shipment> {
         self.check_may::<StartShipment>()?;
-        let Restore { target, backup, volume, policy, tenant, cell } = restore;
-        let id = ShipmentId(request.number("restore", (&target, &backup, &volume, policy, &tenant, cell)));
+        let Restore { target, backup, volume, policy, tenant, cell, is_instant } = restore;
+        let id = ShipmentId(
+            request.number("restore", (&target, &backup, &volume, policy, &tenant, cell, is_instant)),
+        );
         let backup = self.any_cell().await?.find_backup(&target, &backup).await?;
         let (policy, tenant) = (policy.unwrap_or(backup.policy), tenant.or(backup.tenant.clone()));
         let (names, size_bytes, shared) = (vec![volume.clone()], backup.size_bytes, backup.shared);
-        let mut creation = CreateVolumes {
+        let creation = CreateVolumes {
             request: id.0,
             names,
             size_bytes,
@@ -169,15 +175,26 @@ impl Client {
             stays_uncompressed: Default::default(),
             flash: Default::default(),
         };
+        let order = Order::Restore { backup, volume, is_instant };
+        self.create_for_shipment(creation, async |cell| cell.start_shipment(id, &target, order).await).await
+    }
+
+    /// The number of the `creation`'s request is the identifier of the shipment that `start` begins.
+    async fn create_for_shipment(
+        &self,
+        mut creation: CreateVolumes,
+        start: impl AsyncFnOnce(&Client) -> Result<Shipment>,
+    ) -> Result<Shipment> {
+        let (id, policy) = (ShipmentId(creation.request), creation.policy);
         creation.check()?;
-        if cell.is_none() && self.cells().await?.len() > 1 {
+        if creation.cell.is_none() && self.cells().await?.len() > 1 {
             creation.cell = Some(
                 self.roomiest_cell(policy, async |cell| Ok(cell.shipment_here(id).await?.is_some())).await?,
             );
         }
         let cell = self.cell_numbered(creation.cell.unwrap_or_default()).await?;
-        // The cell must know of the restore first, so that it marks the volume in the step that creates it.
-        let shipment = cell.start_shipment(id, &target, Order::Restore { backup, volume }).await?;
+        // The cell must know of the shipment first, so that it marks the volume in the step that creates it.
+        let shipment = start(cell).await?;
         if shipment.state.has_ended() {
             return Ok(shipment);
         }

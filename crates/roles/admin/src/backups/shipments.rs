@@ -44,6 +44,8 @@ pub struct Shipment {
     pub total_bytes: u64,
     /// What holds it up, if anything does.
     pub setback: Option<String>,
+    /// An instant restore or an import goes on, but cannot end until this has been mended.
+    pub fault: Option<AdminError>,
     pub error: Option<AdminError>,
 }
 
@@ -63,6 +65,7 @@ impl From<ShipmentReport> for Shipment {
             done_bytes,
             total_bytes,
             setback,
+            fault,
             end,
         } = report;
         let state = match (&end, &mover) {
@@ -72,7 +75,8 @@ impl From<ShipmentReport> for Shipment {
             (Some(Err(_)), _) => State::Failed,
         };
         let error = end.and_then(Result::err);
-        Self { id, kind, name, target, volume, state, mover, done_bytes, total_bytes, setback, error }
+        let setback = setback.or(fault.as_ref().map(|why| why.message.clone()));
+        Self { id, kind, name, target, volume, state, mover, done_bytes, total_bytes, setback, fault, error }
     }
 }
 
@@ -162,13 +166,18 @@ impl Client {
                 Err(why) if why.class.is_worth_retrying() => Some(&*why.message),
                 Err(why) => return Err(why.clone()),
             };
+            if let Some((volume, why)) = all.iter().find_map(|it| it.volume.as_ref().zip(it.fault.clone())) {
+                return Err(
+                    why.context(format!("volume '{volume}' lacks a part of its source until this is mended"))
+                );
+            }
             let sum = |bytes: fn(&Shipment) -> u64| all.iter().map(bytes).sum();
             let progress =
                 Progress { done_bytes: sum(|it| it.done_bytes), total_bytes: sum(|it| it.total_bytes) };
             tell(progress, silence.or(all.iter().find_map(|it| it.setback.as_deref())));
         }
         match all.iter().find_map(|it| Some((it, it.error.clone()?))) {
-            Some((Shipment { kind: Kind::Restore, volume: Some(volume), .. }, why)) => {
+            Some((Shipment { kind: Kind::Restore | Kind::Import, volume: Some(volume), .. }, why)) => {
                 Err(why.context(format!("volume '{volume}' is not restored, and can only be deleted")))
             }
             Some((failed, why)) => Err(why.context(failed.name.clone())),

@@ -79,6 +79,8 @@ pub struct Volume {
     pub origin: Option<String>,
     pub inherited_bytes: u64,
     pub flattening: bool,
+    /// Whether some of its blocks are still in the backup or the disk that it comes from.
+    pub hydrating: bool,
     /// It is being restored, or its restore has failed. Nobody can use it.
     pub closed_for: Option<ClosedFor>,
     /// Whether some of its data lacks its full redundancy. It is null until an upgrade from 0.3 is finished.
@@ -170,6 +172,7 @@ impl Volume {
             closed_for: report.closed_for.get().copied(),
             inherited_bytes: report.inherited_bytes,
             flattening: report.info.is_flattening,
+            hydrating: report.info.hydration.get().is_some(),
             converting_bytes: report.converting_bytes,
             clear_bytes: report.clear_bytes.get().copied(),
             snapshots: report.snapshots,

@@ -93,7 +93,7 @@ pub async fn list_backups(
 #[derive(Serialize, ToSchema)]
 pub struct Shipment {
     id: String,
-    /// One of `backup`, `restore`, `verification`, `deletion` and `copy`.
+    /// One of `backup`, `restore`, `verification`, `deletion`, `copy` and `import`.
     #[schema(value_type = String)]
     kind: Kind,
     backup: String,
@@ -107,6 +107,9 @@ pub struct Shipment {
     /// What holds it up, if anything does.
     #[schema(required)]
     setback: Option<String>,
+    /// An instant restore or an import goes on, but cannot end until this has been mended.
+    #[schema(required, value_type = Option<Error>)]
+    fault: Option<AdminError>,
     #[schema(required, value_type = Option<Error>)]
     error: Option<AdminError>,
 }
@@ -114,7 +117,17 @@ pub struct Shipment {
 impl From<backups::Shipment> for Shipment {
     fn from(it: backups::Shipment) -> Self {
         let backups::Shipment {
-            id, kind, name, target, state, done_bytes, total_bytes, setback, error, ..
+            id,
+            kind,
+            name,
+            target,
+            state,
+            done_bytes,
+            total_bytes,
+            setback,
+            fault,
+            error,
+            ..
         } = it;
         Self {
             id: id.to_string(),
@@ -125,6 +138,7 @@ impl From<backups::Shipment> for Shipment {
             done_bytes,
             total_bytes,
             setback,
+            fault,
             error,
         }
     }
@@ -168,22 +182,65 @@ pub struct NewRestore {
     /// By default it is the cell with the most room.
     #[schema(maximum = 65535)]
     cell: Option<u16>,
+    /// Whether the volume can be used at once. Until the shipment is done, its reads then need a mover and the target.
+    #[serde(default)]
+    instant: bool,
 }
 
 /// Make a new volume from a backup
 ///
-/// The volume is closed, and cannot be used, until the shipment is done. `request` is as for a backup.
+/// Unless the restore is `instant`, the volume is closed, and cannot be used, until the shipment is done. `request` is as for a backup.
 #[utoipa::path(put, path = "/v1/volumes/{volume}/restores/{request}", params(("volume" = Name, Path), ("request" = Name, Path)),
     request_body = NewRestore, responses((status = 202, description = "It has been started.", body = Shipment)))]
 pub async fn restore_backup(
     caller: Caller,
     At((volume, request)): At<(String, String)>,
     _: Asking<Nothing>,
-    Body(NewRestore { target, backup, tenant, cell }): Body<NewRestore>,
+    Body(NewRestore { target, backup, tenant, cell, instant }): Body<NewRestore>,
 ) -> Made<Shipment> {
     let (tenant, cell) = (tenant.map(|it| it.0), cell.map(CellId));
-    let restore = Restore { target: target.0, backup, volume, policy: None, tenant, cell };
+    let restore =
+        Restore { target: target.0, backup, volume, policy: None, tenant, cell, is_instant: instant };
     accepted(caller.run(async move |client| client.restore_backup(&RequestId(request), restore).await).await?)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewImport {
+    /// A read-only export as `nbd://HOST:PORT/EXPORT`, or a raw image at an `https://`, `http://` or `file://` URL.
+    url: String,
+    /// By default it is 3.
+    #[schema(minimum = 2, maximum = 3)]
+    copies: Option<u8>,
+    /// By default it is `4+2` after 3 copies, and `4+1` after 2.
+    stripe: Option<String>,
+    tenant: Option<Holder>,
+    /// By default it is the cell with the most room.
+    #[schema(maximum = 65535)]
+    cell: Option<u16>,
+}
+
+/// Make a new volume from a disk outside Weir
+///
+/// Only an operator may. The volume can be used at once, and the disk must stay as it is until the shipment is done. `request` is as
+/// for a backup.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/imports/{request}", params(("volume" = Name, Path), ("request" = Name, Path)),
+    request_body = NewImport, responses((status = 202, description = "It has been started.", body = Shipment)))]
+pub async fn import_volume(
+    caller: Caller,
+    At((volume, request)): At<(String, String)>,
+    _: Asking<Nothing>,
+    Body(NewImport { url, copies, stripe, tenant, cell }): Body<NewImport>,
+) -> Made<Shipment> {
+    let policy = weir_admin::volumes::policy_of(copies.unwrap_or(3), stripe.as_deref())?;
+    let import = weir_admin::backups::Import {
+        url,
+        volume,
+        policy,
+        tenant: tenant.map(|it| it.0),
+        cell: cell.map(CellId),
+    };
+    accepted(caller.run(async move |client| client.import_volume(&RequestId(request), import).await).await?)
 }
 
 /// Read all of a backup

@@ -61,6 +61,8 @@ pub struct Volume {
     /// `arriving` and `template` mark the volumes that moves make for themselves.
     #[schema(required)]
     closed_for: Option<String>,
+    /// Whether an instant restore or an import has yet to fetch some of it. It takes no snapshot until then.
+    hydrating: bool,
     attachments: Vec<Attachment>,
     /// This rises with each change that is made to the attachments, and with each detach.
     attachments_revision: u64,
@@ -122,6 +124,7 @@ impl From<volumes::Volume> for Volume {
             reserved_bytes: it.reserved_bytes,
             origin: it.origin,
             snapshots: it.snapshots,
+            hydrating: it.hydrating,
             closed_for: it.closed_for.map(|it| it.name().into()),
             attachments_revision: it.attachments_revision,
             settings_revision: it.settings_revision,

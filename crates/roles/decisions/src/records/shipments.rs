@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_commands::copies::Original;
+use weir_commands::hydration::Source;
 use weir_commands::mirrors::MirrorId;
 use weir_commands::moves::MoveId;
 use weir_commands::schedules::Plan;
@@ -55,6 +56,19 @@ impl VolumeRecord {
         self.closed.get().map_or(Ok(()), |it| Err(it.refusal(&self.info.name)))
     }
 
+    /// Until then its holes are not zeros, which no snapshot could say.
+    pub fn check_is_hydrated(&self) -> Result<(), AdminError> {
+        let name = &self.info.name;
+        let why = match self.info.hydration.get() {
+            None => return Ok(()),
+            Some(it) if it.is_given_up => {
+                refusal!(VolumeClosed, "volume '{name}' has never got all of its source")
+            }
+            Some(_) => refusal!(Busy, "volume '{name}' is still hydrating: see `weir backup shipments`"),
+        };
+        Err(why.volume(name))
+    }
+
     pub fn is_closed_for(&self, purpose: ClosedFor) -> bool {
         self.closed.get().is_some_and(|it| it.purpose == purpose)
     }
@@ -83,7 +97,7 @@ pub struct TargetRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShipmentRecord {
     pub gate: Gate<11>,
-    /// This is empty for a copy.
+    /// This is empty for a copy and an import.
     pub target: String,
     pub job: Job,
     /// When it began or ended, by the cell's clock.
@@ -108,6 +122,17 @@ pub enum Job {
         place: Option<Place>,
     },
     Copy(Box<CopyJob>),
+    Hydrate(Box<HydrationJob>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HydrationJob {
+    pub source: Source,
+    pub volume: String,
+    /// This is there once the volume has been created.
+    pub id: Option<VolumeId>,
+    /// The call by which a loss of the volume's writes was last accepted, before the cursor left the start.
+    pub accepted_loss: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +198,7 @@ impl ShipmentRecord {
             Job::Restore { backup, .. } | Job::Verify(backup) => &backup.name,
             Job::Delete { name, .. } => name,
             Job::Copy(job) => &job.name,
+            Job::Hydrate(job) => job.source.name(),
         }
     }
 
@@ -184,7 +210,11 @@ impl ShipmentRecord {
         if let Job::Copy(job) = &self.job { Some(job) } else { None }
     }
 
-    /// Returns the volume that it writes to, once that exists.
+    pub fn hydration_job(&self) -> Option<&HydrationJob> {
+        if let Job::Hydrate(job) = &self.job { Some(job) } else { None }
+    }
+
+    /// Returns the closed volume that it writes to, once that exists.
     pub fn filled_volume(&self) -> Option<VolumeId> {
         if let Job::Restore { id, .. } = self.job { id } else { self.copy_job().map(|job| job.head) }
     }
@@ -195,6 +225,7 @@ impl ShipmentRecord {
             Job::Restore { backup, .. } | Job::Verify(backup) => backup.size_bytes,
             Job::Delete { .. } => 0,
             Job::Copy(job) => job.snapshot.size_bytes,
+            Job::Hydrate(job) => job.source.size_bytes(),
         }
     }
 }

@@ -73,6 +73,7 @@ impl ControllerState {
                 is_snapshot: false,
                 keeping: Keeping::default(),
                 is_flattening: false,
+                hydration: Default::default(),
                 is_deleted: false,
             };
             let mut record = VolumeRecord::new(info, request);

@@ -131,6 +131,7 @@ impl Versions {
     fn head_to_cut(&self, volumes: &Volumes, snapshot: &str) -> Result<VolumeId, AdminError> {
         let head = volumes.find(volume_name_of(snapshot))?;
         volumes.check_is_staying(head)?;
+        volumes[head].record.check_is_hydrated()?;
         // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
         if let info @ VolumeInfo { is_flattening: true, .. } = &volumes[head].record.info {
             return Err(refusal!(
@@ -332,6 +333,7 @@ fn snapshot_record(
         revision: 0,
         is_snapshot: true,
         is_flattening: false,
+        hydration: Default::default(),
         is_deleted: false,
         flash: head.info.flash_handed_down(),
         ..head.info.clone()

@@ -82,6 +82,7 @@ impl Versions {
             is_snapshot: false,
             keeping: Keeping::default(),
             is_flattening: false,
+            hydration: Default::default(),
             is_deleted: true,
             ..volumes[id].record.info.clone()
         };

@@ -8,6 +8,7 @@ mod backpressure;
 mod block_status;
 mod fill_out;
 mod held_places;
+mod hydration;
 mod last_writers;
 mod leave;
 mod outline;
@@ -148,6 +149,7 @@ pub struct Volume {
     for_surveyor: Signal,
     has_surveyor: Cell<bool>,
     has_flattener: Cell<bool>,
+    hydration: Option<Box<hydration::Hydration>>,
     pub stats: IoStats,
     pub meter: Rc<Meter>,
     used_at: Cell<Instant>,
@@ -248,6 +250,7 @@ impl Volume {
             for_surveyor: Signal::default(),
             has_surveyor: Cell::new(false),
             has_flattener: Cell::new(false),
+            hydration: grant.info.hydration.get().map(|_| Box::default()),
             stats: IoStats::new(move |tally| shared.add_tally(id, &tally)),
             meter,
             used_at: host.now().into(),

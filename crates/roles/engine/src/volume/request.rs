@@ -158,7 +158,10 @@ impl Volume {
 
     /// Whether a read could begin now without a wait, and be answered now.
     pub fn is_ready(&self) -> bool {
-        !self.hinders(Operation::Read) && self.ownership.is_leased() && self.map.check_sound().is_ok()
+        !self.hinders(Operation::Read)
+            && self.ownership.is_leased()
+            && self.map.check_sound().is_ok()
+            && self.hydration().is_none()
     }
 
     /// Carries out a read if its blocks are in memory. The volume must have been [ready](Self::is_ready) `now`, which
@@ -265,6 +268,11 @@ impl Volume {
         self.note_request(request.bytes, arrived);
         let (range, mut capped_for) = (request.range(), passage.capped_for);
         let outcome = match request.operation {
+            _ if self.hydration().is_some()
+                && let Some(outcome) = Box::pin(self.intercept(request, &caller)).await.transpose() =>
+            {
+                outcome
+            }
             Operation::Read => self.read(range, &*caller).await.map(Reply::Data),
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
             Operation::BlockStatus => Box::pin(self.block_status(range)).await.map(Reply::Spans),
@@ -320,7 +328,7 @@ impl Volume {
         parts.inspect(|_| self.count_read(range))
     }
 
-    async fn read(&self, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
+    pub(super) async fn read(&self, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
         if let Some(parts) = self.read_hot(&range) {
             return Ok(parts);
         }

@@ -1,17 +1,27 @@
-//! Accepts the requests that other gateways forward, and passes each to its volume's shard.
+//! Accepts the requests that other gateways forward and that movers make, and passes each to its volume's shard.
 
 use std::future::ready;
 use std::rc::Rc;
 
 use bytes::BytesMut;
+use weir_engine::volume::Caller;
 use weir_host::net::Listener;
 use weir_rpc as rpc;
 use weir_rpc::Addressee;
+use weir_wire::forward::hydration::{Supply, SupplyError};
 use weir_wire::forward::{Cancel, ForwardError, GatewayCall, Rivalry, WithdrawOpening};
 
 use super::Dispatcher;
 use super::forwarded_room::ForwardedRoom;
 use crate::shard::Shard;
+
+struct Mover(rpc::Presence);
+
+impl Caller for Mover {
+    fn has_hung_up(&self) -> bool {
+        self.0.is_gone()
+    }
+}
 
 pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>) {
     let (host, clients) = (dispatcher.host.clone(), dispatcher.remote_clients.clone());
@@ -42,6 +52,24 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
                 drop(client);
                 taken.hold_until_sent(&host, replier.outbox()).await;
             });
+        }
+        GatewayCall::AskWhatIsWanted(call, responder) => {
+            let answer = dispatcher.call(call.volume, async move |shard: Rc<Shard>| {
+                Some(shard.routes.owner_of(call.volume)?.wanted_chunks().await)
+            });
+            dispatcher.host.spawn(async move {
+                responder.reply(answer.await.flatten().flatten().ok_or(SupplyError::NotOwner))
+            });
+        }
+        GatewayCall::Supply(Supply { volume, content, .. }, responder) => {
+            let mover = Mover(responder.caller_presence());
+            let answer = dispatcher.call(volume, async move |shard: Rc<Shard>| {
+                let volume = shard.routes.owner_of(volume).ok_or(SupplyError::NotOwner)?;
+                volume.supply(content, payload.freeze(), Rc::new(mover)).await
+            });
+            dispatcher
+                .host
+                .spawn(async move { responder.reply(answer.await.unwrap_or(Err(SupplyError::NotOwner))) });
         }
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {
             clients.cancel(volume, fencing_token);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_commands::hydration::pinned_by;
 use weir_commands::shipments::{Place, Setback};
 
 use super::catalogue::{Entry, path_of_entry, path_of_tombstone};
@@ -22,6 +23,13 @@ impl Vault {
         if !is_another {
             ask(self.bucket.put(path_of_tombstone(name), Bytes::new())).await?;
             self.remove([path_of_entry(name)]).await?;
+        }
+        // A restore must remove no pack of a backup that nobody has deleted. A deletion that comes after this look sees no pin.
+        if let Some((backup, place)) = pinned_by(name).zip(place) {
+            self.unpin(place).await?;
+            if ask(self.bucket.get(path_of_tombstone(backup))).await?.is_none() {
+                return Ok(());
+            }
         }
         match place {
             Some(place) => self.erase(place).await.map_err(|setback| match setback {

@@ -12,6 +12,7 @@ mod table;
 mod tests;
 mod writer;
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -20,14 +21,14 @@ use seal::Seal;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use table::{Layer, Table};
-use weir_commands::shipments::{BackupKey, Place, Setback};
+use weir_commands::shipments::{BackupKey, Place, Setback, Target};
 use weir_host::Host;
 use weir_host::bucket::{Bucket, Pending};
 use weir_wire::{ErrorCode, refusal};
 pub(crate) use writer::Writer;
 
-use crate::mover::Result;
-use crate::section::{Parcel, SECTION_BYTES};
+use crate::mover::{Mover, Result};
+use crate::section::{Blocks, Parcel, SECTION_BYTES};
 
 /// This many small objects are read, listed or deleted at once.
 const REQUESTS_AT_ONCE: usize = 16;
@@ -84,6 +85,11 @@ impl Vault {
         Self { host: host.clone(), bucket, key }
     }
 
+    pub fn at(mover: &Mover, target: &Target) -> Result<Self> {
+        let bucket = (mover.open_bucket)(&target.address).map_err(|why| Setback::Passing(why.0))?;
+        Ok(Self::new(&mover.host, bucket, target.key))
+    }
+
     fn sealed(&self, path: &str, record: &impl Serialize) -> Bytes {
         Seal::of(self.key, path).record(record).into()
     }
@@ -112,13 +118,33 @@ impl Vault {
             };
             self.host.offload_if_large(SECTION_BYTES as usize, open).await.ok_or_else(|| damaged(&path))
         };
-        let parcels = futures::future::try_join_all(layers.iter().map(read)).await?;
-        Ok(parcels
-            .into_iter()
-            .reduce(|mut all, later| {
-                all.extend(later);
-                all
-            })
-            .unwrap_or_default())
+        Ok(futures::future::try_join_all(layers.iter().map(read)).await?.into_iter().flatten().collect())
+    }
+
+    /// Does the same for at least a few `blocks`, and fetches only their frames.
+    async fn read_frames(
+        &self,
+        place: Place,
+        section: u64,
+        layers: &[Layer],
+        blocks: &Blocks,
+    ) -> Result<Parcel> {
+        let read = async |layer: &Layer| {
+            let (path, origin) = (path_of_pack(place, section, layer), u64::from(layer.index_bytes));
+            let fetch = async |range: Range<u64>| match range.is_empty() {
+                true => Ok(Bytes::new()),
+                false => Ok(ask(self.bucket.get_part(path.clone(), range))
+                    .await?
+                    .ok_or_else(|| missing(&path))?
+                    .data),
+            };
+            let index: pack::Index = self.opened(&path, &fetch(0..origin).await?)?;
+            let (frames, bytes) = index.frames_with(blocks);
+            let (seal, sealed) =
+                (Seal::of(self.key, &path), fetch(origin + bytes.start..origin + bytes.end).await?);
+            let (bytes, open) = (sealed.len(), move || index.open_frames(&seal, frames, &sealed));
+            self.host.offload_if_large(bytes, open).await.ok_or_else(|| damaged(&path))
+        };
+        Ok(futures::future::try_join_all(layers.iter().map(read)).await?.into_iter().flatten().collect())
     }
 }

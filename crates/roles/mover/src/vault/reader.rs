@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use weir_commands::shipments::{Backup, Setback};
+use weir_commands::shipments::{Backup, Place, Setback};
 use weir_wire::refusal;
 
-use super::{TABLES, Table, Vault, damaged, missing, path_of};
+use super::{PINS, TABLES, Table, Vault, damaged, missing, path_of, unless_damaged};
 use crate::copy::Source;
 use crate::mover::Result;
 use crate::section::{BLOCK_BYTES, Blocks, Parcel, SECTION_BYTES};
@@ -27,6 +27,22 @@ impl<'a> Reader<'a> {
             table.identity == backup.place.identity && table.end == backup.size_bytes.div_ceil(SECTION_BYTES);
         is_whole.then_some(Self { vault, backup, table }).ok_or_else(|| damaged(&path))
     }
+
+    /// Once it has made that pin, it can read the backup even after its deletion.
+    pub async fn pinning(
+        vault: &'a Vault,
+        backup: &'a Backup,
+        (name, place): (String, Place),
+    ) -> Result<Self> {
+        let path = path_of(place, PINS);
+        let pinned = unless_damaged(vault.get::<Table>(&path).await)?.flatten();
+        if let Some(table) = pinned.filter(|it| it.identity == backup.place.identity) {
+            return Ok(Self { vault, backup, table });
+        }
+        let reader = Self::open(vault, backup).await?;
+        vault.create(&path, &Table { backup: name, ..reader.table.clone() }).await?;
+        Ok(reader)
+    }
 }
 
 async fn check_is_there(vault: &Vault, backup: &Backup) -> Result<()> {
@@ -40,7 +56,11 @@ impl Source for Reader<'_> {
     }
 
     async fn read(&self, section: u64, blocks: &Blocks) -> Result<Parcel> {
-        let outcome = self.vault.read_layers(self.backup.place, section, self.table.layers_of(section)).await;
+        let (place, layers) = (self.backup.place, self.table.layers_of(section));
+        let outcome = match *blocks == Blocks::ALL {
+            true => self.vault.read_layers(place, section, layers).await,
+            false => self.vault.read_frames(place, section, layers, blocks).await,
+        };
         // Another cluster may have deleted it, and a disk may have been unmounted.
         if let Err(Setback::Final(_)) = outcome {
             self.vault.check_label().await?;

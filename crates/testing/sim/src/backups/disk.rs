@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore};
 use weir_host::Host;
-use weir_nbd::Client;
+use weir_nbd::{Client, ClientError};
 
 use crate::Machine;
 use crate::random_choices::RandomChoices;
@@ -27,9 +27,13 @@ pub struct Contents {
 
 impl Contents {
     fn set(&mut self, offset: u64, data: &Bytes) {
-        for (block, part) in (offset / BLOCK..).zip(data.chunks(BLOCK as usize)) {
-            let mut whole = part.to_vec();
-            whole.resize(BLOCK as usize, 0);
+        let end = offset + data.len() as u64;
+        for block in offset / BLOCK..end.div_ceil(BLOCK) {
+            let (first, mut whole) = (block * BLOCK, self.get(block * BLOCK..(block + 1) * BLOCK));
+            let within = |origin: u64| {
+                (offset.max(first) - origin) as usize..(end.min(first + BLOCK) - origin) as usize
+            };
+            whole[within(first)].copy_from_slice(&data[within(offset)]);
             match whole.iter().any(|&byte| byte != 0) {
                 true => self.blocks.insert(block, whole.into()),
                 false => self.blocks.remove(&block),
@@ -37,7 +41,28 @@ impl Contents {
         }
     }
 
-    pub async fn of(host: &Host, volume: &str) -> Result<Self, weir_nbd::ClientError> {
+    fn get(&self, range: Range<u64>) -> Vec<u8> {
+        let blocks = range.start / BLOCK..range.end.div_ceil(BLOCK);
+        let mut data = vec![0; ((blocks.end - blocks.start) * BLOCK) as usize];
+        for (block, bytes) in self.blocks.range(blocks.clone()) {
+            data[((block - blocks.start) * BLOCK) as usize..][..BLOCK as usize].copy_from_slice(bytes);
+        }
+        data[(range.start % BLOCK) as usize..][..(range.end - range.start) as usize].into()
+    }
+
+    pub fn image(&self) -> Bytes {
+        self.get(0..self.size_bytes).into()
+    }
+
+    /// Returns its whole blocks that are not zeros, with their offsets.
+    pub fn stored(&self) -> Vec<(u64, Bytes)> {
+        self.blocks
+            .range(..self.size_bytes / BLOCK)
+            .map(|(block, data)| (block * BLOCK, data.clone()))
+            .collect()
+    }
+
+    pub async fn of(host: &Host, volume: &str) -> Result<Self, ClientError> {
         let client = Client::connect(host, &Machine::Gateway(1).nbd_address(), volume).await?;
         let mut contents = Self { size_bytes: client.size_bytes(), ..Self::default() };
         for range in client.unless_zeros(0..client.size_bytes()).await? {
@@ -83,18 +108,64 @@ impl Disk {
 
     pub async fn write(&self, host: &Host, range: Range<u64>, data: Bytes, is_trim: bool) {
         self.contents.borrow_mut().set(range.start, &data);
+        let request = async |client: &Client| match is_trim {
+            true => client.zero(range.start, data.len() as u32, false).await,
+            false => client.write(range.start, data.clone()).await,
+        };
+        self.surely(host, request).await
+    }
+
+    /// A read may be cut off, but must not fail.
+    pub async fn check(&self, host: &Host, range: Range<u64>) {
+        let read =
+            async |client: &Client| match client.read(range.start, (range.end - range.start) as u32).await {
+                Err(why @ ClientError::Failed { .. }) => {
+                    panic!("a read of {range:?} of {} has failed: {why}", self.name)
+                }
+                outcome => outcome,
+            };
+        let data = self.surely(host, read).await;
+        assert!(data == self.contents.borrow().get(range.clone()), "{} differs in {range:?}", self.name);
+    }
+
+    pub async fn use_somewhere(&self, host: &Host, rng: &mut SmallRng) {
+        let size_bytes = self.contents.borrow().size_bytes;
+        self.use_below(host, rng, size_bytes).await
+    }
+
+    /// Reads, writes or trims, mostly near data, and often only parts of blocks.
+    pub async fn use_below(&self, host: &Host, rng: &mut SmallRng, end: u64) {
+        let (anywhere, unit) = (rng.random_range(0..end), rng.one_of([1, 512, BLOCK, BLOCK]));
+        let next_data = self.contents.borrow().blocks.range(anywhere / BLOCK..).next().map(|it| it.0 * BLOCK);
+        let near = rng.one_of([Some(anywhere), next_data, next_data, Some(end)]).unwrap_or(0).min(end - 1);
+        let start = near.saturating_sub(rng.random_range(0..3 * BLOCK)) / unit * unit;
+        let most = rng.one_of([BLOCK, 8 * BLOCK, 8 * BLOCK, 300 * BLOCK]);
+        let range = start..end.min(start + rng.random_range(1..=most).next_multiple_of(unit));
+        let mut data = vec![0; (range.end - range.start) as usize];
+        match rng.random_range(0..4) {
+            0 => self.write(host, range, data.into(), true).await,
+            1 if most < 300 * BLOCK => {
+                rng.fill_bytes(&mut data);
+                self.write(host, range, data.into(), false).await
+            }
+            _ => self.check(host, range).await,
+        }
+    }
+
+    async fn surely<T>(&self, host: &Host, request: impl AsyncFn(&Client) -> Result<T, ClientError>) -> T {
         let attempt = async || {
             let client = match self.client.take() {
                 Some(client) => client,
                 None => Client::connect(host, &Machine::Gateway(1).nbd_address(), &self.name).await.ok()?,
             };
-            match is_trim {
-                true => client.zero(range.start, data.len() as u32, false).await.ok()?,
-                false => client.write(range.start, data.clone()).await.ok()?,
-            }
-            Some(self.client.replace(Some(client)))
+            let answer = request(&client).await.ok()?;
+            self.client.replace(Some(client));
+            Some(answer)
         };
-        while !matches!(host.timeout(ANSWERED_WITHIN, attempt()).await, Ok(Some(_))) {
+        loop {
+            if let Ok(Some(answer)) = host.timeout(ANSWERED_WITHIN, attempt()).await {
+                return answer;
+            }
             host.sleep(BETWEEN_TRIES).await;
         }
     }

@@ -1,6 +1,7 @@
 //! Backups, restores and deletions that overlap, while every process dies and the bucket fails.
 
 mod disk;
+mod hydration;
 mod site;
 
 use std::cell::Cell;
@@ -10,6 +11,7 @@ use std::time::Duration;
 pub use disk::{Contents, Disk};
 use futures::FutureExt;
 use futures::future::{FusedFuture, join, join_all};
+pub use hydration::run_with_hydration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 pub use site::{Made, Site};

@@ -170,6 +170,7 @@ impl Site {
             policy: None,
             tenant: None,
             cell: None,
+            is_instant: false,
         }
     }
 

@@ -13,7 +13,7 @@ use weir_commands::shipments::ShipmentId;
 use weir_core::CellId;
 use weir_core::size::Size;
 
-use self::shipments::follow;
+pub use self::shipments::follow;
 use crate::commands::volume::volume_name;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Consent, Output, Table};
@@ -44,7 +44,7 @@ pub enum Command {
         #[arg(long, value_name = "TARGET")]
         from: String,
     },
-    /// Make a new volume from a backup. It cannot be used until it is whole
+    /// Make a new volume from a backup
     Restore {
         #[command(flatten)]
         which: Which,
@@ -62,6 +62,9 @@ pub enum Command {
         /// Where it will live [default: the cell with the most room]
         #[arg(long, value_name = "NUMBER")]
         cell: Option<u16>,
+        /// Let it be used at once. Until it is whole, its reads need a mover and the target
+        #[arg(long)]
+        instant: bool,
         /// Return only when the volume is whole. The restore goes on if this command is interrupted
         #[arg(long)]
         wait: bool,
@@ -119,15 +122,33 @@ impl Command {
                 let backups = client.list_backups(&from, volume).await?;
                 output.show(&backups, || table(&backups))
             }
-            Self::Restore { which: Which { name, from }, volume, copies, stripe, tenant, cell, wait } => {
+            Self::Restore {
+                which: Which { name, from },
+                volume,
+                copies,
+                stripe,
+                tenant,
+                cell,
+                instant,
+                wait,
+            } => {
                 let policy = copies.map(|copies| policy_of(copies, stripe.as_deref())).transpose()?;
                 let (backup, cell) = (name.clone(), cell.map(CellId));
-                let restore = Restore { target: from, backup, volume: volume.clone(), policy, tenant, cell };
+                let restore = Restore {
+                    target: from,
+                    backup,
+                    volume: volume.clone(),
+                    policy,
+                    tenant,
+                    cell,
+                    is_instant: instant,
+                };
                 client.begin_cells_if_all_are_new().await?;
                 let started = vec![client.changing(client.restore_backup(&request, restore)).await?];
                 let all = if wait { follow(client, "Restoring", started).await? } else { started };
                 output.show(&all[0], || match wait {
                     true => format!("Restored {name} as {volume}."),
+                    false if instant => format!("{volume} can be used while {name} is restored into it. `weir backup shipments` shows how far."),
                     false => format!("Restoring {name} as {volume}. `weir backup shipments` shows how far."),
                 })
             }

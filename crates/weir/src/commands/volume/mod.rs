@@ -7,6 +7,7 @@ mod create;
 mod delete;
 mod deleted;
 mod held_names;
+mod import;
 mod loss;
 mod moving;
 mod policy;
@@ -39,6 +40,8 @@ pub enum Command {
     Clone(MakeClones),
     /// Give a clone its own copy of all that it shares with snapshots, in the background and while it is in use
     Flatten(Flatten),
+    /// Make a volume from an NBD export or a raw image. It can be used at once
+    Import(import::Args),
     /// Move a volume that has no client to another cell, with its snapshots and settings
     Move(moving::Move),
     /// List the volumes
@@ -156,6 +159,7 @@ impl Command {
             Self::Create(create) => create.run(client, output).await,
             Self::Clone(clones) => clones.run(client, output).await,
             Self::Flatten(flatten) => flatten.run(client, output).await,
+            Self::Import(it) => it.run(client, output).await,
             Self::Move(it) => it.run(client, output).await,
             Self::Policy(change) => change.run(client, output).await,
             Self::List { held_names: true, .. } => held_names::list(client, output).await,

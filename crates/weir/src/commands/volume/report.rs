@@ -169,6 +169,7 @@ fn protection(volume: &Volume) -> String {
         bytes => format!(" ({} is left to convert)", Size(bytes)),
     };
     let closed = match volume.closed_for {
+        None if volume.hydrating => ", HYDRATING",
         None => "",
         Some(ClosedFor::Restore) => ", NOT RESTORED YET",
         Some(ClosedFor::Mirror) => ", STANDBY",

@@ -1,6 +1,7 @@
 //! `weir backup`, with real movers.
 
 mod buckets;
+mod hydration;
 mod s3;
 
 use std::fs;

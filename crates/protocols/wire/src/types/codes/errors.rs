@@ -152,6 +152,8 @@ codes! {
         VolumeClosed = "volume_closed",
         /// The state of the mirror, at this site or at the other, does not allow that.
         MirrorConflict = "mirror_conflict",
+        /// The source of an import is missing, has changed, can be written, or is no raw disk.
+        WrongSource = "wrong_source",
         /// The cell is being drained, and takes no volume.
         CellDraining = "cell_draining",
         /// A mirror needs the remote.
@@ -236,6 +238,8 @@ codes! {
         BucketUnavailable = "bucket_unavailable",
         /// The other site gives no answer, or does not take the remote's credentials.
         RemoteUnavailable = "remote_unavailable",
+        /// The source of an import gives no answer.
+        SourceUnavailable = "source_unavailable",
     }
     ErrorClass::Uncertain => {
         /// The change has been made, but too few nodes have saved it for it to outlast a rollback of the metadata store.

@@ -156,6 +156,8 @@ codes! {
         MirrorNeedsOperator = "mirror_needs_operator",
         /// A volume takes no clients, and its move cannot go on.
         MoveHeldUp = "move_held_up",
+        /// A volume that is in use cannot get all of the backup or the disk that it comes from.
+        HydrationHeldUp = "hydration_held_up",
         /// A cell is filling up, and another has room for one of its volumes.
         MoveProposed = "move_proposed",
         /// A backup, a restore, a verification or a deletion has been getting nowhere for five minutes.

@@ -222,6 +222,12 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::TryTarget(it, to) => dispatcher.answer_query(to, |leader| {
             inquire(leader, it.number, move |state| state.inquire(it.number, &it.target, None))
         }),
+        AdminCall::InspectForeign(it, to) => dispatcher
+            .answer_query(to, |leader| inquire(leader, it.number, move |state| state.inspect_foreign(&it))),
+        AdminCall::StartImport(call, to) => answer(dispatcher, to, |state| state.start_import(call)),
+        AdminCall::FindOwner(call, to) => {
+            query_as(Output::Route, dispatcher, to, |state| state.find_owner(call))
+        }
         AdminCall::AddRemote(call, to) => answer(dispatcher, to, |state| state.add_remote(call.remote)),
         AdminCall::RemoveRemote(call, to) => answer(dispatcher, to, |state| state.remove_remote(&call.name)),
         AdminCall::ListRemotes(_, to) => list(dispatcher, to, |state| state.list_remotes()),

@@ -16,9 +16,10 @@ use super::leases::BETWEEN_TRIES;
 use crate::records::{Closed, Contents, VolumeRecord};
 
 impl ControllerState {
-    /// Closes a volume that is being created, if its request belongs to a restore or a mirror.
+    /// Marks a volume that is being created, if its request belongs to a restore, an import or a mirror.
     pub(in crate::state) fn note_new_volume(&mut self, volume: &mut VolumeRecord) {
         self.note_restored_volume(volume);
+        self.note_hydrating_volume(volume);
         self.note_standby(volume);
     }
 

@@ -12,14 +12,15 @@ use weir_wire::types::writers::export_name_of;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use super::hydration::MAX_HYDRATIONS;
 use crate::records::{Job, ShipmentRecord};
 
 /// A mover calls every second. Its shipments go to others once it has been silent for this long.
 pub(super) const GONE_AFTER: Duration = Duration::from_secs(10);
 const MAX_MOVERS: usize = 256;
 /// A mover gets this many shipments from each cell. The second are restores, since somebody waits for those. The third are copies
-/// of a difference, which must not wait behind whole volumes.
-const LEASES_PER_MOVER: [usize; 3] = [4, 4, 16];
+/// of a difference, which must not wait behind whole volumes. The fourth are hydrations.
+const LEASES_PER_MOVER: [usize; 4] = [4, 4, 16, MAX_HYDRATIONS];
 /// One call looks at this many of those that are waiting.
 const CANDIDATES_PER_CLAIM: usize = 32;
 pub(super) const BETWEEN_TRIES: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ fn class_of(record: &ShipmentRecord) -> usize {
     match &record.job {
         Job::Restore { .. } => 1,
         Job::Copy(job) if job.base.is_some() => 2,
+        Job::Hydrate(_) => 3,
         _ => 0,
     }
 }
@@ -62,10 +64,16 @@ impl ControllerState {
     }
 
     fn take_report(&mut self, mover: &str, report: &Report) {
-        let Some(lease) = self.shipping.leases.get_mut(&report.lease).filter(|it| it.mover == mover) else {
+        let Some(id) =
+            self.shipping.leases.get(&report.lease).filter(|it| it.mover == mover).map(|it| it.shipment)
+        else {
             return;
         };
-        let (id, read_bytes) = (lease.shipment, report.read_bytes.saturating_sub(lease.read_bytes));
+        if self.begin_again_after_loss(id) {
+            return self.take_back(report.lease, "the volume has lost writes".into());
+        }
+        let lease = self.shipping.leases.get_mut(&report.lease).expect("it has just been found");
+        let read_bytes = report.read_bytes.saturating_sub(lease.read_bytes);
         let record = self.shipping.records.get_mut(&id).expect("a lease ends with its shipment");
         let fills_volume = record.filled_volume().is_some();
         lease.is_written |= fills_volume && report.end == Some(Ok(()));
@@ -74,6 +82,7 @@ impl ControllerState {
             job.shipped_bytes = job.shipped_bytes.saturating_add(read_bytes);
         }
         let progress = self.shipping.under_way.get_mut(&id).expect("a lease ends with its shipment");
+        progress.fault.clone_from(&report.fault);
         if report.done_bytes > progress.done_bytes {
             (progress.done_bytes, progress.setback) = (report.done_bytes, None);
         }
@@ -91,7 +100,8 @@ impl ControllerState {
     }
 
     pub(super) fn check_can_fill(&self, id: ShipmentId, age: Duration) -> Result<(), AdminError> {
-        self.check_can_restore(&self.shipping.records[&id], age).and_then(|()| self.check_can_copy(id))
+        self.check_can_restore(&self.shipping.records[&id], age)?;
+        self.check_can_hydrate(id, age).and_then(|()| self.check_can_copy(id))
     }
 
     fn end_if_fenced(&mut self, lease: u64) {
@@ -110,7 +120,10 @@ impl ControllerState {
         let id = self.shipping.leases.remove(&lease).expect("the lease has not ended").shipment;
         tracing::info!(shipment = %id, why, "a shipment will be tried again");
         self.shipping.note_setback(id, self.cx.now, why, BETWEEN_TRIES);
-        self.shipping.to_lease.push_back(id);
+        match self.shipping.records[&id].hydration_job() {
+            Some(_) => self.shipping.to_lease.push_front(id),
+            None => self.shipping.to_lease.push_back(id),
+        }
     }
 
     pub(super) fn watch_movers(&mut self) {
@@ -130,11 +143,17 @@ impl ControllerState {
 
     fn lease_more(&mut self, mover: &ClaimShipments) {
         let own = self.shipping.leases.values().filter(|it| it.mover == mover.name);
-        let mut counts = own.fold([0; 3], |mut counts, it| {
+        let mut counts = own.fold([0; 4], |mut counts, it| {
             counts[class_of(&self.shipping.records[&it.shipment])] += 1;
             counts
         });
-        for _ in 0..self.shipping.to_lease.len().min(CANDIDATES_PER_CLAIM) {
+        // Guests are waiting for hydrations, so those stay at the head of the queue.
+        let is_hydration = |id: &&ShipmentId| self.shipping.records[*id].hydration_job().is_some();
+        let (most, mut urgent) = (
+            CANDIDATES_PER_CLAIM + self.shipping.to_lease.iter().take_while(is_hydration).count(),
+            Vec::new(),
+        );
+        for _ in 0..self.shipping.to_lease.len().min(most) {
             let id = self.shipping.to_lease.pop_front().expect("they have been counted");
             let class = class_of(&self.shipping.records[&id]);
             let is_due = counts[class] < LEASES_PER_MOVER[class]
@@ -152,9 +171,11 @@ impl ControllerState {
                     self.shipping.leases.insert(self.cx.rng.random(), lease);
                     counts[class] += 1;
                 }
+                None if self.shipping.records[&id].hydration_job().is_some() => urgent.push(id),
                 None => self.shipping.to_lease.push_back(id),
             }
         }
+        urgent.into_iter().for_each(|id| self.shipping.to_lease.push_front(id));
     }
 
     /// Returns `None` while the shipment must wait.
@@ -165,6 +186,9 @@ impl ControllerState {
         let record = &self.shipping.records[&id];
         if record.copy_job().is_some() {
             return self.work_of_copy(id, mover).map(Work::Copy);
+        }
+        if record.hydration_job().is_some() {
+            return self.work_of_hydration(id).map(Work::Hydrate);
         }
         let (from_bytes, target) = (record.saved_bytes, self.shipping.target(&record.target).ok()?.clone());
         let work = match record.job.clone() {
@@ -192,7 +216,7 @@ impl ControllerState {
                     others.any(|it| !matches!(it.job, Job::Delete { .. }) && it.backup_name() == name);
                 (!is_needed).then_some(BucketWork::Delete { name, place })?
             }
-            Job::Copy(_) => return None,
+            Job::Copy(_) | Job::Hydrate(_) => return None,
         };
         Some(Work::Bucket(target, work))
     }

@@ -6,6 +6,7 @@
 mod backups;
 mod closed;
 mod copies;
+mod hydration;
 mod inquiries;
 mod leases;
 mod locks;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use weir_commands::copies::Remote;
+use weir_commands::hydration::Source;
 use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment, Target, check_backup_name};
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;
@@ -79,6 +81,7 @@ struct Progress {
     /// Since when it has been getting nowhere, and why.
     setback: Option<(Instant, String)>,
     not_before: Instant,
+    fault: Option<AdminError>,
 }
 
 fn time_in_name(unix_seconds: u64) -> String {
@@ -113,7 +116,7 @@ impl Shipping {
             self.under_way.insert(id, Progress { done_bytes: record.saved_bytes, ..Progress::default() });
             match &record.job {
                 Job::BackUp(job) if job.cut.is_none() => self.to_cut.push_back(id),
-                Job::Restore { .. } => self.to_lease.push_front(id),
+                Job::Restore { .. } | Job::Hydrate(_) => self.to_lease.push_front(id),
                 _ => self.to_lease.push_back(id),
             }
         }
@@ -197,7 +200,11 @@ impl ControllerState {
         self.check_can_record(1)?;
         let job = match order {
             Order::BackUp(volume) => self.new_backup(volume, unix_seconds, false)?,
-            Order::Restore { backup, volume } => {
+            Order::Restore { backup, volume, is_instant: true } => {
+                check_backup_name(&backup.name)?;
+                self.new_hydration(Source::Backup(backup), volume)?
+            }
+            Order::Restore { backup, volume, is_instant: false } => {
                 weir_commands::checks::check_names(std::slice::from_ref(&volume))?;
                 check_backup_name(&backup.name).map(|()| Job::Restore { backup, volume, id: None })?
             }
@@ -235,6 +242,7 @@ impl ControllerState {
     pub fn cancel_shipment(&mut self, id: ShipmentId) -> Result<(), AdminError> {
         self.gate_of_shipping()?;
         if self.shipping.under_way.contains_key(&id) {
+            self.check_can_cancel(id)?;
             self.end_shipment(id, Err(refusal!(Failed, "it has been cancelled")));
         }
         Ok(())
@@ -259,6 +267,7 @@ impl ControllerState {
             Job::BackUp(_) => self.end_backup(id, began, outcome),
             Job::Restore { id: Some(volume), .. } => self.end_restore(volume, outcome.is_ok()),
             Job::Copy(_) => self.end_copy(id),
+            Job::Hydrate(_) => self.end_hydration(id, outcome.is_ok()),
             _ => {}
         }
         self.save_shipment(id);

@@ -68,6 +68,8 @@ impl ControllerState {
 
     fn are_guests_slow(&self) -> bool {
         let guests = self.volumes.listed_heads().filter(|it| it.record.is_for_guests());
+        // One that waits for its source would hold back the very shipment that ends its waits.
+        let guests = guests.filter(|it| it.record.info.hydration.get().is_none());
         let usages = guests.filter_map(|it| self.volumes.usage_of(self.cx.now, it.record.info.id));
         // What a cap holds back is no fault of a shipment's.
         let traffic = usages.filter(|it| it.capped_share == 0.0).flat_map(|it| [it.reads, it.writes]);

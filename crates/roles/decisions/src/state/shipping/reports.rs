@@ -3,6 +3,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
+use weir_commands::hydration::Source;
 use weir_commands::shipments::{
     BackupScheduleReport, BackupsReport, Kind, ListShipments, PER_PAGE, ShipmentId, ShipmentReport,
     TargetReport,
@@ -39,6 +40,10 @@ impl ControllerState {
             Job::Verify(_) => (Kind::Verification, None),
             Job::Delete { .. } => (Kind::Deletion, None),
             Job::Copy(job) => (Kind::Copy, Some(volume_name_of(&job.name).into())),
+            Job::Hydrate(job) => {
+                let kind = if let Source::Backup(_) = job.source { Kind::Restore } else { Kind::Import };
+                (kind, Some(job.volume.clone()))
+            }
         };
         let setback = progress.and_then(|it| match self.shipping.movers.is_empty() {
             true => Some(NO_MOVER.into()),
@@ -59,6 +64,7 @@ impl ControllerState {
             done_bytes,
             total_bytes,
             setback,
+            fault: progress.and_then(|it| it.fault.clone()),
             end: record.end.clone(),
         }
     }
@@ -131,7 +137,7 @@ impl ControllerState {
     }
 
     pub(in crate::state) fn backup_warnings(&self) -> Vec<Warning> {
-        let mut warnings = Vec::new();
+        let mut warnings = Vec::from_iter(self.hydration_warning());
         let mut overdue = self.live_backup_schedules().filter(|it| self.is_overdue(it));
         if let Some(it) = overdue.find_map(|it| self.report_on_backup_schedule(it)) {
             let (why, minutes) = (it.failure.as_deref().unwrap_or("it is under way"), it.age_seconds / 60);
@@ -159,7 +165,8 @@ impl ControllerState {
             }
             Some(Closed { purpose: ClosedFor::Mirror, .. }) => self.mirror_of(it.lasting_id()).is_none(),
             Some(Closed { purpose: ClosedFor::Arriving, .. }) => !self.is_arriving(it.lasting_id()),
-            Some(Closed { purpose: ClosedFor::Leaving | ClosedFor::Template, .. }) | None => false,
+            Some(Closed { purpose: ClosedFor::Leaving | ClosedFor::Template, .. }) => false,
+            None => it.info.hydration.get().is_some_and(|it| it.is_given_up),
         };
         let abandoned = self.volumes.listed_heads().map(|it| &it.record).find(is_abandoned);
         if let Some(name) = abandoned.map(|it| &it.info.name) {

@@ -486,7 +486,14 @@ fn three_thousand_backups_that_are_due_at_once_are_made_a_few_at_a_time() {
         rig.cell.follow_shipments(7);
         let assignments = rig.cell.claim_shipments(&claim).unwrap().assignments;
         assert!(rig.cell.take_effects().changes.len() <= 400);
-        let done = |lease| Report { lease, done_bytes: 0, saved_bytes: 0, read_bytes: 0, end: Some(Ok(())) };
+        let done = |lease| Report {
+            lease,
+            done_bytes: 0,
+            saved_bytes: 0,
+            read_bytes: 0,
+            fault: None,
+            end: Some(Ok(())),
+        };
         claim.reports = assignments.iter().map(|it| done(it.lease)).collect();
         let orders = rig.orders(gateway);
         assert!(orders.len() <= 32);

@@ -1,6 +1,7 @@
 //! Backups, and the movers that make and restore them.
 
 mod damage;
+mod hydration;
 mod increments;
 mod keys;
 mod kills;

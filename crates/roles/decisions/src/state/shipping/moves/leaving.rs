@@ -95,6 +95,7 @@ impl ControllerState {
         let record @ VolumeRecord { info, .. } = &self.volumes[head].record;
         let (name, all) = (&info.name, self.renamed_with(head));
         record.check_is_open()?;
+        record.check_is_hydrated()?;
         self.volumes.check_keeps_tenant(name)?;
         all.iter().try_for_each(|&it| self.volumes.check_is_staying(it))?;
         self.check_has_no_client_to_move(&all)?;

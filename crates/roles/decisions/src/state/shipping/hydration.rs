@@ -1,0 +1,179 @@
+//! Volumes that take clients while a mover supplies the blocks of their source. One hydrates from the step that creates it.
+//!
+//! Whatever a mover supplies, and however late, changes nothing that a client sees. So nothing is fenced here. The one step that
+//! matters is the last, from which on holes are zeros.
+
+use std::time::Duration;
+
+use weir_commands::hydration::{
+    FindOwner, Foreign, HydrationWork, InspectForeign, Location, Owner, Source, StartImport, pin_of,
+};
+use weir_commands::shipments::{Found, Question, ShipmentId, ShipmentReport};
+use weir_core::compat::Added;
+use weir_wire::control::Notification;
+use weir_wire::types::Hydration;
+use weir_wire::{AdminError, Warning, refusal, warning};
+
+use super::ControllerState;
+use super::reports::NO_MOVER;
+use super::restores::CREATED_WITHIN;
+use crate::records::{HydrationJob, Job, VolumeRecord};
+
+/// Guests wait for each of them, so one mover must be able to serve them all.
+pub(super) const MAX_HYDRATIONS: usize = 256;
+/// One gateway is asked to own a volume for this long before the next is.
+const ADOPTER_TURN: Duration = Duration::from_secs(2);
+
+impl ControllerState {
+    pub fn inspect_foreign(&mut self, call: &InspectForeign) -> Result<Option<Foreign>, AdminError> {
+        Location::parse(&call.url)?;
+        match self.ask_mover(call.number, Question::Foreign(call.url.clone()))? {
+            Some(Found::Foreign(it)) => Ok(Some(it)),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn start_import(
+        &mut self,
+        StartImport { id, source, volume, .. }: StartImport,
+    ) -> Result<ShipmentReport, AdminError> {
+        let gate = self.gate_of_shipping()?;
+        if !self.shipping.records.contains_key(&id) {
+            Location::parse(&source.url)?;
+            self.check_can_record(1)?;
+            let job = self.new_hydration(Source::Foreign(source), volume)?;
+            self.add_shipment(gate, id, String::new(), job);
+        }
+        Ok(self.report_on_shipment(id))
+    }
+
+    fn hydrations(&self) -> impl Iterator<Item = (ShipmentId, &HydrationJob)> {
+        self.shipping
+            .under_way
+            .keys()
+            .filter_map(|id| Some((*id, self.shipping.records[id].hydration_job()?)))
+    }
+
+    pub(super) fn new_hydration(&self, source: Source, volume: String) -> Result<Job, AdminError> {
+        weir_commands::checks::check_names(std::slice::from_ref(&volume))?;
+        if self.hydrations().count() >= MAX_HYDRATIONS {
+            return Err(refusal!(LimitReached, "{MAX_HYDRATIONS} volumes of the cell are hydrating already"));
+        }
+        Ok(Job::Hydrate(Box::new(HydrationJob { source, volume, id: None, accepted_loss: None })))
+    }
+
+    /// Marks a new volume if a hydration has asked for it, even one that has been given up.
+    pub(super) fn note_hydrating_volume(&mut self, volume: &mut VolumeRecord) {
+        let shipment = ShipmentId(volume.request);
+        let Some(record) = self.shipping.records.get_mut(&shipment) else { return };
+        let Job::Hydrate(job) = &mut record.job else { return };
+        let is_given_up = *job.id.get_or_insert(volume.info.id) != volume.info.id || record.end.is_some();
+        let source_bytes = job.source.size_bytes().min(volume.info.size_bytes);
+        volume.info.hydration = Added::new(record.gate, Hydration { source_bytes, is_given_up });
+        self.save_shipment(shipment);
+        self.tell_movers();
+    }
+
+    fn hydrating_volume(&self, job: &HydrationJob) -> Option<&VolumeRecord> {
+        self.volumes.get(job.id?).map(|it| &it.record).filter(|it| it.is_listed)
+    }
+
+    pub(super) fn check_can_hydrate(&self, id: ShipmentId, age: Duration) -> Result<(), AdminError> {
+        let Some(job) = self.shipping.records[&id].hydration_job() else { return Ok(()) };
+        let why = match job.id {
+            None if age > CREATED_WITHIN => "has not been created",
+            Some(_) if self.hydrating_volume(job).is_none() => "has been deleted",
+            _ => return Ok(()),
+        };
+        Err(refusal!(VolumeChanged, "volume '{}' {why}", job.volume).volume(&job.volume))
+    }
+
+    /// Its guest may have written to it, and would have errors for good wherever it has not.
+    pub(super) fn check_can_cancel(&self, id: ShipmentId) -> Result<(), AdminError> {
+        let volume = self.shipping.records[&id].hydration_job().and_then(|job| self.hydrating_volume(job));
+        volume.map(|it| &it.info.name).map_or(Ok(()), |name| {
+            Err(refusal!(VolumeInUse, "volume '{name}' needs this shipment: delete that instead")
+                .volume(name))
+        })
+    }
+
+    /// Writes that are lost leave holes behind the cursor, so that goes back to the start. Returns whether it has.
+    pub(super) fn begin_again_after_loss(&mut self, id: ShipmentId) -> bool {
+        let Some(job) = self.shipping.records[&id].hydration_job() else { return false };
+        let Some(volume) = self.hydrating_volume(job) else { return false };
+        let accepted_loss = volume.accepted_loss.get().map(|it| it.request);
+        if accepted_loss == job.accepted_loss {
+            return false;
+        }
+        let job = Job::Hydrate(Box::new(HydrationJob { accepted_loss, ..job.clone() }));
+        let record = self.shipping.record_mut(id);
+        (record.job, record.saved_bytes) = (job, 0);
+        self.shipping.under_way.insert(id, Default::default());
+        self.save_shipment(id);
+        true
+    }
+
+    pub(super) fn work_of_hydration(&mut self, id: ShipmentId) -> Option<HydrationWork> {
+        self.begin_again_after_loss(id);
+        let record = &self.shipping.records[&id];
+        let job = record.hydration_job()?;
+        let info = &self.hydrating_volume(job)?.info;
+        Some(HydrationWork {
+            id,
+            source: job.source.clone(),
+            target: self.shipping.target(&record.target).ok().cloned(),
+            volume: info.id,
+            copies: info.policy.copies(),
+            from_bytes: record.saved_bytes,
+        })
+    }
+
+    pub fn find_owner(&mut self, FindOwner { volume, .. }: FindOwner) -> Option<Owner> {
+        let info =
+            self.volumes.get(volume).map(|it| &it.record.info).filter(|it| it.hydration.get().is_some())?;
+        // An owner may not have heard that it is one.
+        let (offer, turn) =
+            (Notification::Adopt(info.clone()), self.cx.now.0 / ADOPTER_TURN.as_nanos() as u64);
+        self.volumes.tell_owner_or_adopter(&mut self.cx, &mut self.sessions, volume, turn, offer);
+        let owner = self.volumes.live_owner_of(self.cx.now, &self.sessions, volume)?;
+        Some(Owner {
+            address: self.sessions[&owner].record.address.clone(),
+            store: self.cx.metadata_version.store,
+        })
+    }
+
+    pub(super) fn end_hydration(&mut self, id: ShipmentId, is_whole: bool) {
+        let record = &self.shipping.records[&id];
+        let Some(&HydrationJob { id: Some(volume), ref source, .. }) = record.hydration_job() else { return };
+        if let Source::Backup(backup) = source {
+            let (gate, target, (name, place)) = (record.gate, record.target.clone(), pin_of(id, backup));
+            self.delete_backup(gate, &target, name, place);
+        }
+        if self.volumes.get(volume).is_none_or(|it| it.record.info.hydration.get().is_none()) {
+            return;
+        }
+        self.volumes.revise(&mut self.cx, &mut self.sessions, volume, |info| {
+            let given_up = info.hydration.map(|it| Hydration { is_given_up: true, ..it });
+            info.hydration = if is_whole { Added::default() } else { given_up };
+        });
+        if is_whole {
+            // Trims make holes from now on, which a store that lacked this would have filled again.
+            self.hide_growth_until_saved(volume);
+        }
+    }
+
+    pub(super) fn hydration_warning(&self) -> Option<Warning> {
+        let held_up = self.hydrations().find_map(|(id, job)| {
+            let fault = self.shipping.under_way[&id].fault.as_ref().map(|why| &*why.message);
+            let why =
+                self.check_has_mover().err().map(|_| NO_MOVER).or(fault).or_else(|| self.stall_of(id))?;
+            Some((&self.hydrating_volume(job)?.info.name, why))
+        });
+        let (name, why) = held_up?;
+        let warning = warning!(
+            HydrationHeldUp,
+            "Volume '{name}' cannot get all of its source, so some of its reads may wait or fail: {why}."
+        );
+        Some(warning.volume(name))
+    }
+}

@@ -1,0 +1,257 @@
+//! Supplies a volume that is in use with the blocks of its source: at once what guests wait for, and the rest at the cell's pace.
+//!
+//! Damage ends nothing, since the guest needs all that is sound. It is reported, and tried again until it has been mended or the
+//! guest has written over it.
+
+pub mod foreign;
+mod owner;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_commands::hydration::{self, HydrationWork};
+use weir_commands::shipments::Setback;
+use weir_wire::forward::hydration::{CHUNK_BYTES, Content, SupplyError};
+use weir_wire::{AdminError, refusal};
+
+use self::foreign::Disk;
+use self::owner::{CHUNKS_PER_SECTION, Owner, blocks_of, numbers_of};
+use crate::copy::{Progress, SECTIONS_PER_WINDOW, Sink, Source, copy};
+use crate::mover::{BETWEEN_TRIES, Mover, Result};
+use crate::pace::{Pace, Use};
+use crate::section::{Blocks, Parcel, SECTION_BYTES};
+use crate::vault::{Reader, Vault};
+
+/// So many of one volume's chunks are fetched for guests at once.
+const WANTED_AT_ONCE: usize = 16;
+/// One round of tries ends once so many damaged chunks have failed again.
+const FAILURES_PER_ROUND: usize = 64;
+const BETWEEN_ROUNDS: Duration = Duration::from_secs(10);
+
+struct Hydrator<'a, S> {
+    mover: &'a Mover,
+    pace: &'a Pace,
+    progress: &'a Progress,
+    work: &'a HydrationWork,
+    source: S,
+    /// What guests wait for must not queue behind the rest.
+    for_guests: Owner<'a>,
+    for_the_rest: Owner<'a>,
+    /// The sections that could not be read or supplied as a whole.
+    damaged: RefCell<BTreeSet<u64>>,
+}
+
+/// It never fails for good.
+pub async fn hydrate(mover: &Mover, pace: &Pace, progress: &Progress, work: HydrationWork) -> Result<()> {
+    let outcome = async {
+        match (&work.source, &work.target) {
+            (hydration::Source::Backup(backup), Some(target)) => {
+                let vault = Vault::at(mover, target)?;
+                vault.check_label().await?;
+                run(
+                    mover,
+                    pace,
+                    progress,
+                    &work,
+                    Reader::pinning(&vault, backup, hydration::pin_of(work.id, backup)).await?,
+                )
+                .await
+            }
+            (hydration::Source::Backup(_), None) => Err(Setback::Passing("its target is gone".into())),
+            (hydration::Source::Foreign(it), _) => {
+                run(mover, pace, progress, &work, Disk::open(mover, it).await?).await
+            }
+        }
+    };
+    match outcome.await {
+        // Guests get errors for a while, and then the source is opened again.
+        Err(Setback::Final(why)) => {
+            progress.fault.replace(Some(why.clone()));
+            let refusing = run(mover, pace, progress, &work, Unreadable(why.clone()));
+            let again = |_| Err(Setback::Passing(why.message.clone()));
+            mover.host.timeout(BETWEEN_ROUNDS, refusing).await.unwrap_or_else(again)
+        }
+        outcome => outcome,
+    }
+}
+
+async fn run(
+    mover: &Mover,
+    pace: &Pace,
+    progress: &Progress,
+    work: &HydrationWork,
+    source: impl Source,
+) -> Result<()> {
+    let cell =
+        mover.client.cell_numbered(work.volume.cell).await.map_err(|why| Setback::Passing(why.message))?;
+    let [for_guests, for_the_rest] = [(); 2].map(|()| Owner::new(cell, work.volume));
+    let damaged = RefCell::default();
+    let it = Hydrator { mover, pace, progress, work, source, for_guests, for_the_rest, damaged };
+    match select(pin!(it.supply_the_rest()), pin!(it.serve_guests())).await {
+        Either::Left((outcome, _)) => outcome,
+        Either::Right((failed, _)) => failed.map(|never| match never {}),
+    }
+}
+
+impl<S: Source> Hydrator<'_, S> {
+    async fn serve_guests(&self) -> Result<Infallible> {
+        let under_way = RefCell::new(BTreeSet::new());
+        let wanted = stream::repeat(()).then(|()| self.for_guests.wanted()).flat_map(stream::iter);
+        let serve = async |chunk| {
+            if under_way.borrow_mut().insert(chunk) {
+                let _the_guest_has_been_told = self.supply_chunk(&self.for_guests, chunk).await?;
+                under_way.borrow_mut().remove(&chunk);
+            }
+            Ok(())
+        };
+        wanted.map(Ok).try_for_each_concurrent(WANTED_AT_ONCE, &serve).await?;
+        unreachable!("the questions never end")
+    }
+
+    /// Returns why the volume still needs the chunk, if it does.
+    async fn supply_chunk(&self, owner: &Owner<'_>, chunk: u64) -> Result<Option<AdminError>> {
+        let (section, sections) = (chunk / CHUNKS_PER_SECTION, self.size_bytes().div_ceil(SECTION_BYTES));
+        let supply = async {
+            if let Some(stored) = self.source.changes(section..section + 1).await?.remove(&section) {
+                let blocks = numbers_of(chunk).filter(|&it| stored.contains(it)).collect();
+                return Ok(owner.supply_blocks(chunk, &self.source.read(section, &blocks).await?).await);
+            }
+            // A trim or a scan of free space would otherwise ask for each chunk.
+            let window = section..sections.min(section + SECTIONS_PER_WINDOW);
+            let end = self.source.changes(window.clone()).await?.into_keys().next().unwrap_or(window.end);
+            let chunks = section * CHUNKS_PER_SECTION..end.max(section + 1) * CHUNKS_PER_SECTION;
+            Ok(owner.supply(Content::Zeros { chunks }).await)
+        };
+        match supply.await {
+            Ok(outcome) => Ok(outcome.err().map(refusal_of)),
+            Err(Setback::Final(why)) => {
+                let at = chunk * CHUNK_BYTES;
+                let why =
+                    why.context(format!("bytes {at} to {}", self.size_bytes().min(at + CHUNK_BYTES) - 1));
+                Ok(owner.supply(Content::Unreadable { chunk }).await.err().map(|_| why))
+            }
+            Err(passing) => Err(passing),
+        }
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.work.source.size_bytes()
+    }
+
+    async fn supply_the_rest(&self) -> Result<()> {
+        {
+            let _turn = self.mover.hydrations.acquire().await.expect("it is never closed");
+            copy(self.mover, self, self, self.work.from_bytes..self.size_bytes(), self.progress).await?;
+        }
+        let chunks = self.damaged.take().into_iter().flat_map(chunks_in);
+        let mut left = VecDeque::from_iter(chunks.filter(|it| it * CHUNK_BYTES < self.size_bytes()));
+        loop {
+            let (mut fault, mut failures) = (None, 0);
+            for _ in 0..left.len() {
+                let chunk = left.pop_front().expect("they have been counted");
+                let kind = Use::Writing { copies: self.work.copies };
+                let supply = async || self.supply_chunk(&self.for_the_rest, chunk).await;
+                if let Some(why) = self.pace.run(&self.mover.host, kind, CHUNK_BYTES as u32, supply).await? {
+                    left.push_back(chunk);
+                    (fault, failures) = (fault.or(Some(why)), failures + 1);
+                }
+                if failures == FAILURES_PER_ROUND {
+                    break;
+                }
+            }
+            self.progress.fault.replace(fault);
+            if left.is_empty() {
+                return Ok(());
+            }
+            self.mover.host.sleep(BETWEEN_ROUNDS).await;
+        }
+    }
+
+    /// The cursor stays before it, so that a successor tries it too.
+    fn put_off(&self, section: u64) {
+        self.damaged.borrow_mut().insert(section);
+        let start = section * SECTION_BYTES;
+        self.progress.first_gap.update(|gap| Some(gap.map_or(start, |it| it.min(start))));
+    }
+}
+
+fn chunks_in(section: u64) -> Range<u64> {
+    section * CHUNKS_PER_SECTION..(section + 1) * CHUNKS_PER_SECTION
+}
+
+fn refusal_of(error: SupplyError) -> AdminError {
+    match error {
+        SupplyError::NoSpace => refusal!(NoSpace, "the cell has no room for the volume's data"),
+        _ => refusal!(Failed, "the cluster has lost a part of the volume's map"),
+    }
+}
+
+/// A section that cannot be read seems empty, and is put off.
+impl<S: Source> Source for Hydrator<'_, S> {
+    async fn changes(&self, sections: Range<u64>) -> Result<BTreeMap<u64, Blocks>> {
+        self.source.changes(sections).await
+    }
+
+    async fn read(&self, section: u64, blocks: &Blocks) -> Result<Parcel> {
+        match self.source.read(section, blocks).await {
+            Err(Setback::Final(_)) => {
+                self.put_off(section);
+                Ok(Parcel::new())
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+impl<S: Source> Sink for Hydrator<'_, S> {
+    type Plan = ();
+
+    async fn plan(&self, _: u64, changed: Blocks) -> Result<(Blocks, ())> {
+        Ok((changed, ()))
+    }
+
+    async fn write(&self, section: u64, (): (), parcel: Parcel) -> Result<()> {
+        let (host, kind) = (&self.mover.host, Use::Writing { copies: self.work.copies });
+        for chunk in chunks_in(section) {
+            let bytes = blocks_of(chunk, &parcel).map(|(_, data)| data.len() as u32).sum();
+            if bytes == 0 {
+                continue;
+            }
+            let supply = async || self.for_the_rest.supply_blocks(chunk, &parcel).await;
+            while let Err(error) = self.pace.run(host, kind, bytes, supply).await {
+                if error != SupplyError::NoSpace {
+                    self.put_off(section);
+                    return Ok(());
+                }
+                self.progress.fault.replace(Some(refusal_of(error)));
+                host.sleep(BETWEEN_TRIES).await;
+            }
+            self.progress.fault.take();
+        }
+        Ok(())
+    }
+
+    /// A supply is durable once it has been answered.
+    async fn save(&self, _: u64) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// A source that cannot be opened.
+struct Unreadable(AdminError);
+
+impl Source for Unreadable {
+    async fn changes(&self, sections: Range<u64>) -> Result<BTreeMap<u64, Blocks>> {
+        Ok(sections.map(|it| (it, Blocks::ALL)).collect())
+    }
+
+    async fn read(&self, _: u64, _: &Blocks) -> Result<Parcel> {
+        Err(Setback::Final(self.0.clone()))
+    }
+}
