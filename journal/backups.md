@@ -76,6 +76,12 @@ Those seem to be bound by the journal's room, since a log's extent is destaged t
 More requests in flight gained nothing. With real processes, neither did more spindles or faster flash. A guest counts as present for up to 3 s after its last request.
 Data that compresses by half took 0.54 of its size, and an increment 0.48 of what had changed.
 
+With an optimised build on eight quiet cores, scattered changes went at 25 to 31 MiB/s right after a guest had stopped, and at 47 once it no longer counted as present. A restore got 147 to 226 MiB/s, and a client that filled one volume 206.
+So both aims are still missed. Beside a backup and a restore of 1 GiB, guests with 2,000 requests a second had a read p99 of 5.6 ms, and a write p99 of 5.2 and 8.2 ms.
+
+We tried doubling the share each second until guests first feel it, in the commit "Double the shipments' share until guests first feel it". Scattered changes rose to 29 MiB/s in one run of a debug build.
+But the simulated guest's p99 rose to 10.3 ms, and a real one's writes to 11.9 ms beside a restore, so it was taken back. The unpaced read is bound by seeks, and only reading in the log's order would leave room for both.
+
 ## What remains
 
 - A deletion reads every table of its family. With thousands of clones of one template and a deletion for each backup, that grows with the square. It has not been measured.

@@ -46,6 +46,19 @@ Only an operator may give a URL, since a mover would read its own key for anybod
 
 [The model](../crates/testing/model/src/hydration.rs) follows one block, and finds each of five planted flaws. Two of those are about the end: it is hidden until the recorders have it, and the cursor goes back to the start after an accepted loss.
 
+## Figures
+
+These are single runs of a debug build on a busy machine, with eight throttled nodes of four spindles and a backup of 1 GiB in a folder.
+
+| | |
+|---|---|
+| The command, and then `qemu-io` reading the last MiB | 37 ms and 28 ms, against about 5 s for a closed restore |
+| Until the volume is whole, with or without a guest | 5.9 s |
+| A guest's 200 scattered requests a second meanwhile | Reads took 8 ms at the median and 74 ms at p99. Writes took 12 and 164 ms, since they share the log with the supplies |
+| The same while the mover, the gateway, the controller and a node are killed in turn | Whole after 10 s, with no error or wrong answer, and a longest stall of 1.2 s |
+
+Reading the code again found one wrong answer before any test had run. After a growth, a write just past the source's end took its block for a hole of zeros, and lost the source's last sector.
+
 ## What remains
 
 - Until the volume is whole it takes no snapshot, so no backup either. A trim of stored blocks frees nothing, and a full cell can refuse it.

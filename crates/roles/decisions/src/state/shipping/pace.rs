@@ -33,13 +33,11 @@ const HARMLESS_SLOW_SHARE: f32 = 0.005;
 pub(super) struct Pace {
     share: Option<f32>,
     next_review: Instant,
-    /// Until guests have first been slow, the share doubles.
-    has_hurt: bool,
 }
 
 impl ControllerState {
     pub(super) fn review_pace(&mut self) {
-        let (now, Pace { share, next_review, mut has_hurt }) = (self.cx.now, self.shipping.pace);
+        let (now, Pace { share, next_review }) = (self.cx.now, self.shipping.pace);
         let has_guests = self.volumes.guests_seen_at.is_some_and(|at| now - at < GUESTS_LINGER);
         let new = match share {
             _ if self.shipping.under_way.is_empty() && self.shipping.readers.is_empty() => None,
@@ -48,19 +46,12 @@ impl ControllerState {
             None => Some(FIRST_SHARE),
             Some(_) if now < next_review => return,
             Some(share) => {
-                let is_hurting = self.are_guests_slow();
-                has_hurt |= is_hurting;
-                let wanted = match (is_hurting, has_hurt) {
-                    (true, _) => share * STEP_DOWN,
-                    (false, true) => share + STEP_UP,
-                    (false, false) => 2.0 * share,
-                };
+                let wanted = if self.are_guests_slow() { share * STEP_DOWN } else { share + STEP_UP };
                 let needed = self.late_mirrored_writes() * SPINDLE_SECONDS_PER_LATE_WRITE / self.spindles();
                 Some(wanted.max(needed).clamp(LEAST_SHARE, MOST_SHARE))
             }
         };
-        self.shipping.pace =
-            Pace { share: new, next_review: now + WINDOW, has_hurt: has_hurt && new.is_some() };
+        self.shipping.pace = Pace { share: new, next_review: now + WINDOW };
         if new != share {
             self.tell_movers();
         }
