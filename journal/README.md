@@ -35,6 +35,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients
 - [going-around-too-much](going-around-too-much.md): so many nodes were avoided as late that the spindles of the rest were full
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
+- [hydration](hydration.md): instant restore and import, in which a guest runs while its blocks are fetched
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 - [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
 - [late-nodes](late-nodes.md): leaving a copy within milliseconds, and going around a node that lags behind the others

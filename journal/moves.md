@@ -34,6 +34,16 @@ The source then served old bytes without a word. The model had not asked for tha
 [The model](../crates/testing/model/src/moves.rs) has two directories with late looks and steps, and two restores. Each of its seven planted flaws lets two cells serve the volume, or one serve a stale copy.
 [The scenarios](../crates/testing/sim/tests/scenarios/moves) kill each party every 83 ms of a move, and restore each store at each stage to each earlier one. `weir-sim seed N --moves` adds guests that race with it, rollbacks and shared volumes.
 
+## What tests by somebody else found
+
+None of these needed a fault. The seeds had checked data, and had repeated every command and read that was refused.
+
+- **A deletion that met the last steps said that it had deleted a volume which lived on.** The directory recorded it for the old cell, which then no longer had the name. A forced rename said that there was no such volume.
+  The directory now refuses both once the copy is whole, and lets no volume depart while one is on its way.
+- **So did a deletion by the old identifier,** which took the volume for one that had been deleted already. A volume now keeps its last 16 identifiers, and the deletion fails. That is found by the name, so it does not outlast a rename.
+- **After a purge of the moved volume, an undeletion brought back the bytes from before the move.** The old copy now has a name of its own.
+- Lists showed the name twice for a moment.
+
 ## What remains
 
 - A volume with a running guest does not move.

@@ -73,6 +73,8 @@ pub struct VolumeReport {
     /// What compression makes of the live data that it and its snapshots keep.
     pub compression: Added<11, Compression>,
     pub closed_for: Added<11, ClosedFor>,
+    /// Its lasting identifiers in the last cells that it has left.
+    pub former_ids: Added<11, Vec<VolumeId>>,
     /// Whether some of the data that it can refer to lacks its full redundancy.
     pub is_degraded: Added<11, bool>,
     pub flash: Added<11, OnFlash>,

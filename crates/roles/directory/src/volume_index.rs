@@ -151,8 +151,9 @@ impl VolumeIndex {
         self.entries.get(name).map(|&Entry { cell, request, .. }| Bearer::Entry { cell, request })
     }
 
-    /// Fails if one of the names has passed to another volume since the caller saw it.
+    /// Fails if one of the names has passed to another volume since the caller saw it, or is passing to another cell.
     pub fn check_seen(&self, seen: &Seen, names: &[String]) -> Result<(), AdminError> {
+        names.iter().try_for_each(|name| self.check_is_not_changing_cells(name))?;
         check_seen(seen, names.iter().map(String::as_str), |name| self.bearer_of(name))
     }
 

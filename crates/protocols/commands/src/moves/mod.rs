@@ -98,8 +98,9 @@ pub struct MovesReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arrival {
     pub from: CellId,
-    /// The name, once the volume has taken it. The other cell may not have given it up yet.
-    pub name: Option<String>,
+    pub name: String,
+    /// Once the volume has arrived, it has the name. The other cell may not have given that up yet.
+    pub stage: Stage,
 }
 
 /// Asks the cell that a volume leaves for all that the other needs to know. The directory only carries that.

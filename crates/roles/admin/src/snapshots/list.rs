@@ -89,7 +89,9 @@ impl Client {
             Some((volume, _)) => vec![self.cell_of_volume(volume).await?.ask(&call).await?],
             None => self.ask_all(&call).await?,
         };
-        let snapshots = listed.into_iter().flatten().map(|report| Snapshot::new(report, now));
+        let mut snapshots =
+            Vec::from_iter(listed.into_iter().flatten().map(|report| Snapshot::new(report, now)));
+        keep_each_once(&mut snapshots);
         Ok(Page::first_of(snapshots, window, |snapshot| &snapshot.name))
     }
 
@@ -128,8 +130,15 @@ impl Client {
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
+        keep_each_once(&mut snapshots);
         // The sort is stable, so each volume's stay in order of age.
         snapshots.sort_by(|a, b| a.volume.cmp(&b.volume));
         Listing::new(snapshots, failure)
     }
+}
+
+/// Two cells have the snapshots of a volume that has just moved.
+fn keep_each_once(snapshots: &mut Vec<Snapshot>) {
+    let mut seen = std::collections::BTreeSet::new();
+    snapshots.retain(|it| it.identity.is_none() || seen.insert((it.name.clone(), it.identity.clone())));
 }

@@ -144,12 +144,28 @@ impl Client {
         }
         let (listed, name) = (self.cell_numbered(id.cell).await?.volumes_in_cell().await?, &volume.name);
         match listed.iter().find(|it| [it.lasting_id(), it.info.id].contains(&id)) {
-            None => Ok(Some(id)),
+            None => self.check_has_not_moved(name, id).await.map(|()| Some(id)),
             // The directory gives a name up before the cell hears why.
             Some(it) if it.lasting_id() == id && it.info.name == *name => {
                 Err(refusal!(Busy, "volume '{name}' is being deleted or renamed").volume(name))
             }
             Some(_) => Err(no_longer_the_same(name)),
+        }
+    }
+
+    /// A volume that has moved is gone from its cell too, and has another identifier.
+    async fn check_has_not_moved(&self, name: &str, id: VolumeId) -> Result<()> {
+        if self.cells().await?.len() == 1 {
+            return Ok(());
+        }
+        match self.describe(&name.into()).await {
+            Ok((_, now)) if now.former_ids.get().is_some_and(|all| all.contains(&id)) => {
+                let (cell, id) = (now.info.id.cell, now.lasting_id());
+                Err(refusal!(VolumeChanged, "volume '{name}' has moved to cell {cell}, and is {id} now")
+                    .volume(name))
+            }
+            Err(why) if why.code != ErrorCode::NoSuchVolume => Err(why),
+            _ => Ok(()),
         }
     }
 
@@ -245,6 +261,9 @@ impl Deletion<'_> {
             && let Ok(ids) = self.sighting.ids()
             && self.client.are_deleted(ids.iter().map(|id| id.lasting).collect()).await == Ok(true)
         {
+            for (name, id) in self.names.iter().zip(ids) {
+                self.client.check_has_not_moved(name, id.lasting).await?;
+            }
             return Ok(());
         }
         outcome

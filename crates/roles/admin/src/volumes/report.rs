@@ -102,6 +102,16 @@ pub struct VolumeInUse {
     pub absent: Vec<String>,
 }
 
+/// Leaves out the old copy of a volume that has just arrived in another cell.
+fn each_once(cells: Vec<Vec<VolumeReport>>) -> impl Iterator<Item = VolumeReport> {
+    let left = cells.iter().flatten().filter_map(|it| it.former_ids.get()).flatten().copied();
+    let left = std::collections::BTreeSet::from_iter(left);
+    let has_left = move |it: &VolumeReport| {
+        it.closed_for.get() == Some(&ClosedFor::Leaving) && left.contains(&it.lasting_id())
+    };
+    cells.into_iter().flatten().filter(move |it| !has_left(it))
+}
+
 impl Attachment {
     pub(super) fn new(client: &Client, volume: &str, attachment: &writers::Attachment) -> Self {
         let (export, is_shown) =
@@ -195,8 +205,7 @@ impl Client {
     /// Lists the volumes in the order of their names.
     pub async fn list_volumes(&self) -> Result<Listing<Volume>> {
         let (listed, silence) = those_up(self.of_each_cell(Client::volumes_in_cell).await?)?;
-        let mut volumes =
-            Vec::from_iter(listed.into_iter().flatten().map(|report| Volume::new(self, report)));
+        let mut volumes = Vec::from_iter(each_once(listed).map(|report| Volume::new(self, report)));
         volumes.sort_by(|a, b| a.name.cmp(&b.name));
         Listing::new(volumes, silence)
     }
@@ -204,8 +213,7 @@ impl Client {
     /// Fails unless every cell answers, since whoever goes on to the next page would never learn of what was left out.
     pub async fn page_of_volumes(&self, window: &Window) -> Result<Page<Volume>> {
         let call = ListVolumePage { gate: Gate::ALWAYS, window: Page::<Volume>::wanted_for(window) };
-        let volumes =
-            self.ask_all(&call).await?.into_iter().flatten().map(|report| Volume::new(self, report));
+        let volumes = each_once(self.ask_all(&call).await?).map(|report| Volume::new(self, report));
         Ok(Page::first_of(volumes, window, |volume| &volume.name))
     }
 

@@ -31,6 +31,11 @@ impl Volumes {
         self.check_is_not_vacated(id).and_then(|()| self.check_is_not_moving(id))
     }
 
+    pub fn set_former_ids(&mut self, cx: &mut Context, id: VolumeId, ids: Added<11, Vec<VolumeId>>) {
+        self.volume_mut(id).record.former_ids = ids;
+        self.save_volume(cx, id);
+    }
+
     pub fn set_origin(&mut self, cx: &mut Context, id: VolumeId, origin: Option<String>) {
         self.volume_mut(id).record.origin = origin;
         self.save_volume(cx, id);

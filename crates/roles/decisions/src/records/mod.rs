@@ -244,6 +244,8 @@ pub struct VolumeRecord {
     /// Only a volume has these. They pass to the head that a rollback makes.
     pub schedules: Added<11, Schedules>,
     pub closed: Added<11, Closed>,
+    /// Its lasting identifiers in the last cells that it has left, the latest first.
+    pub former_ids: Added<11, Vec<VolumeId>>,
 }
 
 /// The sessions that may still serve the hypervisor or NVMe host of an attachment that has ended.
@@ -327,6 +329,7 @@ impl VolumeRecord {
             scheduled_by: Added::default(),
             schedules: Added::default(),
             closed: Added::default(),
+            former_ids: Added::default(),
         }
     }
 

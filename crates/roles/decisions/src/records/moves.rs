@@ -34,6 +34,7 @@ pub struct Manifest {
     /// The number of the call that gave the volume its name.
     pub named_by: u64,
     pub origin: Option<String>,
+    pub former_ids: Vec<VolumeId>,
     pub schedules: Schedules,
     pub backup_schedules: Vec<BackupScheduleRecord>,
     /// Other volumes' snapshots that it comes from, nearest first. Those that have been deleted have only their identities.

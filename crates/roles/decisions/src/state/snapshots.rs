@@ -236,6 +236,9 @@ impl ControllerState {
         if let (Some(schedules), Ok(gate)) = (old.schedules.get(), Gate::open(self.cell.cluster_version())) {
             self.volumes.set_schedules(&mut self.cx, gate, id, schedules.clone());
         }
+        if old.former_ids.get().is_some() {
+            self.volumes.set_former_ids(&mut self.cx, id, old.former_ids);
+        }
     }
 
     fn add_branch(&mut self, branch: Branch) {

@@ -91,6 +91,10 @@ impl Leader {
                 // The records must show that a volume may arrive there, later that it has, and last that it has left.
                 Step::Depart(_) | Step::Delete | Step::Forget => {
                     self.reconciler(own.other_cell).take_in_list(self).await?;
+                    // From now on no deletion or rename is recorded, but an earlier one may be on its way.
+                    if matches!(step, Step::Depart(_)) && !self.look(|it| it.is_at_rest_in(cell, &own.name)) {
+                        return Err(refusal!(Busy, "the volume is being deleted or renamed"));
+                    }
                     self.order(cell, &order(step, None)).await
                 }
                 _ => {

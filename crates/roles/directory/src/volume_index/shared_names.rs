@@ -7,11 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_commands::directory::{ChangeVolumes, Unsettled, VolumeList};
+use weir_commands::moves::Stage as MoveStage;
 use weir_commands::names::RenameVolume;
 use weir_commands::seen::Seen;
 use weir_commands::snapshots::volume_name_of;
 use weir_core::CellId;
 use weir_core::compat::Added;
+use weir_wire::{AdminError, refusal};
 
 use super::{Entry, Stage, VolumeIndex};
 
@@ -74,9 +76,26 @@ impl VolumeIndex {
     pub fn cell_that_serves(&self, name: &str) -> Option<CellId> {
         let (recorded, name) = (self.cell_of(name)?, volume_name_of(name));
         let has_it = |to: &CellId| !self.is_restored(*to) && self.listings[to].names.contains_key(name);
-        let arrived =
-            self.arrivals().filter(|(_, it)| it.from == recorded && it.name.as_deref() == Some(name));
+        let arrived = self
+            .arrivals()
+            .filter(|(_, it)| it.from == recorded && it.name == name && it.stage == MoveStage::Arrived);
         Some(arrived.map(|(to, _)| to).find(has_it).unwrap_or(recorded))
+    }
+
+    /// A deletion or a rename that was recorded for the old cell would find the name gone there, and never reach the volume.
+    pub(super) fn check_is_not_changing_cells(&self, name: &str) -> Result<(), AdminError> {
+        let is_near_its_end = |stage| matches!(stage, MoveStage::Whole(_) | MoveStage::Arrived);
+        let mut own =
+            self.arrivals().filter(|(_, it)| it.name == name && self.cell_of(name) == Some(it.from));
+        own.find(|(_, it)| is_near_its_end(it.stage)).map_or(Ok(()), |(to, _)| {
+            Err(refusal!(Busy, "volume '{name}' is just changing to cell {to}").volume(name))
+        })
+    }
+
+    /// Whether nothing has been recorded for the name that the cell has yet to carry out.
+    pub fn is_at_rest_in(&self, cell: CellId, name: &str) -> bool {
+        self.entries.get(name).is_some_and(|it| it.cell == cell && it.stage == Stage::There)
+            && self.check_not_being_renamed(&[name.into()]).is_ok()
     }
 
     fn is_restored(&self, cell: CellId) -> bool {
@@ -121,8 +140,9 @@ impl VolumeIndex {
             Stage::Renaming { from } => Some((entry.cell, from.clone())),
             _ => None,
         };
-        let arrived = self.arrivals().filter(|(to, _)| !self.is_restored(*to));
-        let moved = arrived.filter_map(|(_, it)| Some((it.from, it.name.clone()?)));
+        let arrived =
+            self.arrivals().filter(|(to, it)| it.stage == MoveStage::Arrived && !self.is_restored(*to));
+        let moved = arrived.map(|(_, it)| (it.from, it.name.clone()));
         self.entries.values().filter_map(old_name).chain(moved).collect()
     }
 

@@ -54,6 +54,7 @@ impl ControllerState {
         VolumeReport {
             info: volume.record.info.clone(),
             first_id: volume.record.first_id,
+            former_ids: volume.record.former_ids.clone(),
             closed_for: volume.record.closed.map(|it| it.purpose),
             flash: Added::if_switched_on(self.cell.cluster_version(), self.on_flash(id)),
             owner: self

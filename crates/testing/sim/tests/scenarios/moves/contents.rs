@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 
 use weir_admin::caps::CapsChange;
+use weir_admin::volumes::Delete;
 use weir_commands::admin::ListVolumes;
 use weir_commands::holds::HoldAction;
 use weir_commands::schedules::Plan;
@@ -152,14 +153,51 @@ fn a_forced_rename_at_any_moment_either_calls_the_move_off_or_fails() {
         start(&site, "v");
         site.cluster.world.run_for(step * SECOND / 12);
         let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w").await);
-        if site.cluster.wait("a rename", rename).is_ok() {
-            disk.name = "w".into();
+        match site.cluster.wait("a rename", rename) {
+            Ok(_) => disk.name = "w".into(),
+            Err(why) => assert_ne!(why.code, ErrorCode::NoSuchVolume, "step {step}"),
         }
         site.check_has_only(&[&disk.name]);
         site.check_holds(&disk);
         outcomes.insert(describe(&site, &disk.name).cell);
     }
     assert_eq!(outcomes.len(), 2);
+}
+
+#[test]
+fn at_no_moment_of_a_move_is_a_volume_listed_twice_or_said_to_be_deleted_while_it_lives() {
+    let site = Site::new(0, Shape { cells: 2, movers: 1, keep_deleted: 3600 * SECOND, ..Shape::roomy(8) });
+    let Site { cluster, client } = &site;
+    for step in 0..60 {
+        let disk = site.create_in(Some(FIRST), &format!("v{step}"), MIB, false);
+        let (name, old) = (&disk.name, describe(&site, &disk.name).named());
+        start(&site, name);
+        while site.moves_in(1).iter().all(|it| *it == weir_commands::moves::Stage::Copying) {}
+        cluster.world.run_for(step * SECOND / 60);
+        let count = || {
+            cluster
+                .wait("a list", client.list_volumes())
+                .unwrap()
+                .items
+                .iter()
+                .filter(|it| it.name == *name)
+                .count()
+        };
+        assert_eq!(count(), 1, "step {step}");
+        let volumes = vec![if step % 3 == 0 { old.clone() } else { name.into() }];
+        let deletion = cluster.wait(
+            "a deletion",
+            client.delete_volumes(Delete { volumes, force: step % 2 == 0, purge: false }),
+        );
+        site.await_end_of_moves();
+        assert_eq!(count(), usize::from(deletion.is_err()), "step {step}");
+        if deletion.is_err() {
+            let late = cluster.wait("a deletion", client.ensure_deleted(&old, true, true, true));
+            assert_eq!(late.unwrap_err().code, ErrorCode::VolumeChanged);
+            cluster.wait("a deletion", client.ensure_deleted(&name.into(), true, true, true)).unwrap();
+            assert!(cluster.wait("a list", client.list_deleted(std::slice::from_ref(name))).is_err());
+        }
+    }
 }
 
 #[test]

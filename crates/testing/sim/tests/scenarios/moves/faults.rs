@@ -96,6 +96,7 @@ fn restore_at_each_moment(cell: usize) {
         let site =
             Site::new(0, Shape { cells: 2, movers: 1, keep_deleted: 3600 * SECOND, ..Shape::roomy(8) });
         let (cluster, disk) = (&site.cluster, written(&site, "v"));
+        let old_id = describe(&site, "v").id;
         let (host, mut image) = (site.client.host(), cluster.stores[cell].image());
         start(&site, "v");
         for (moment, wanted) in (1..=now).zip(MOMENTS) {
@@ -133,7 +134,8 @@ fn restore_at_each_moment(cell: usize) {
             let (request, volume) = (site.client.new_request(), describe(&site, "v"));
             cluster.wait("an acceptance", site.client.accept_loss(&request, &volume)).expect(&context);
         } else if is_forgotten {
-            let undelete = Undelete { name: "v".into(), id: None, new_name: None };
+            let undelete =
+                Undelete { name: format!("v.moved-{old_id}"), id: None, new_name: Some("v".into()) };
             let request = site.client.new_request();
             cluster.wait("an undeletion", site.client.undelete_volume(&request, undelete)).expect(&context);
         }

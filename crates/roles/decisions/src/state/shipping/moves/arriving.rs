@@ -228,8 +228,9 @@ impl ControllerState {
     /// This is the one step in which the volume changes its cell.
     pub(super) fn arrive(&mut self, id: MoveId) {
         let MoveRecord { gate, volume, manifest, made, .. } = self.shipping.moves.records[&id].clone();
-        let Manifest { info, named_by, origin, mut schedules, backup_schedules, snapshots, .. } =
-            manifest.expect("an arrival has its manifest");
+        let Manifest {
+            info, named_by, origin, former_ids, mut schedules, backup_schedules, snapshots, ..
+        } = manifest.expect("an arrival has its manifest");
         let last = *made.last().expect("the volume itself is carried");
         let reset = self.present_head(volume).and_then(|head| {
             self.volumes.were_made_by(self.cx.rng.random(), std::slice::from_ref(&info.name))?;
@@ -242,6 +243,7 @@ impl ControllerState {
             }
         };
         self.open_volume(head);
+        self.volumes.set_former_ids(&mut self.cx, head, Added::new(gate, former_ids));
         let from = self.volumes[head].record.info.name.clone();
         let rename = RenameVolume { request: named_by, from, to: info.name.clone(), seen: Added::default() };
         self.volumes.rename(&mut self.cx, &mut self.sessions, head, &rename);

@@ -13,6 +13,9 @@ use crate::records::{Carried, Cut, Manifest, MoveRecord, VolumeRecord};
 /// They are all in one record.
 const MAX_SNAPSHOTS: usize = 1000;
 const MAX_ANCESTORS: usize = 16;
+const MAX_FORMER_IDS: usize = 16;
+/// This much of a name leaves room for a suffix.
+const MAX_STEM_CHARS: usize = 100;
 
 /// Several moves may hold one template. No command takes this as a hold's name.
 fn hold_of(id: MoveId) -> String {
@@ -200,10 +203,13 @@ impl ControllerState {
         });
         let backup_schedules =
             self.shipping.schedules.values().map(|(_, it)| it).filter(|it| it.volume == record.lasting_id());
+        let former_ids =
+            [record.lasting_id()].into_iter().chain(record.former_ids.get().into_iter().flatten().copied());
         Ok(Manifest {
             info: record.info.clone(),
             named_by: record.naming_request(),
             origin: record.origin.clone(),
+            former_ids: former_ids.take(MAX_FORMER_IDS).collect(),
             schedules: record.schedules.get().cloned().unwrap_or_default(),
             backup_schedules: backup_schedules.cloned().collect(),
             ancestors: ancestors.take(MAX_ANCESTORS).collect(),
@@ -252,7 +258,7 @@ impl ControllerState {
         }
     }
 
-    /// The volume itself is kept for as long as any deleted one.
+    /// The volume itself is kept for as long as any deleted one. It gets another name, or whoever undeleted the moved one might get it.
     pub(super) fn delete_departed(&mut self, id: MoveId) -> Result<(), AdminError> {
         let volume = self.shipping.moves.records[&id].volume;
         if let Ok(head) = self.present_head(volume) {
@@ -263,6 +269,13 @@ impl ControllerState {
             self.delete_with_snapshots(head, true)?;
             if self.volumes.is_kept_as_deleted(head) {
                 self.volumes.set_closed(&mut self.cx, head, Default::default());
+                self.volumes.revise(&mut self.cx, &mut self.sessions, head, |it| {
+                    it.name = format!(
+                        "{}.moved-{}",
+                        String::from_iter(it.name.chars().take(MAX_STEM_CHARS)),
+                        it.id
+                    );
+                });
             }
         }
         let schedules = self.shipping.schedules.keys().filter(|it| it.0 == volume).cloned();

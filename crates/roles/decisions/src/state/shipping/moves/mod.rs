@@ -84,7 +84,8 @@ impl ControllerState {
         let all = &self.shipping.moves.records;
         let arrivals = all.values().filter(|it| !it.stage.is_leaving()).map(|it| Arrival {
             from: it.other_cell,
-            name: it.manifest.as_ref().filter(|_| it.stage == Stage::Arrived).map(|it| it.info.name.clone()),
+            name: it.manifest.as_ref().map(|it| it.info.name.clone()).unwrap_or_default(),
+            stage: it.stage,
         });
         (!all.is_empty() || self.cell.is_draining() && self.volumes.heads() > 0).then(|| arrivals.collect())
     }
