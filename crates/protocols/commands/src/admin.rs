@@ -18,7 +18,6 @@ use crate::guarded::{
     RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
 use crate::holds::ChangeHold;
-use crate::hydration::{FindOwner, Foreign, InspectForeign, Owner, StartImport};
 use crate::mirrors::{
     ChangeMirror, CreateMirror, DescribeForMirror, Description, InquireAtRemote, Letter, ListMirrors,
     MirrorReport, Reply, TryRemote,
@@ -32,6 +31,7 @@ use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
 use crate::schedules::{ListSchedules, ScheduleReport, SetSchedule};
 use crate::seen::{Bearer, FindBearers};
+use crate::shipments::hydration::{FindOwner, Foreign, InspectForeign, Owner, StartImport};
 use crate::shipments::{
     AddTarget, BackupScheduleReport, CancelShipment, ClaimShipments, Finding, Inquire, ListBackupSchedules,
     ListShipments, ListTargets, Orders, RemoveTarget, SetBackupSchedule, ShipmentReport, StartShipment,

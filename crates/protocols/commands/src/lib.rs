@@ -13,7 +13,6 @@ pub mod directory;
 pub mod guarded;
 pub mod health_report;
 pub mod holds;
-pub mod hydration;
 pub mod mirrors;
 pub mod moves;
 pub mod names;

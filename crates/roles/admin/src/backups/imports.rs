@@ -1,7 +1,7 @@
 //! Makes a volume from a disk outside Weir.
 
-use weir_commands::hydration::{InspectForeign, Location, StartImport};
 use weir_commands::shipments::ShipmentId;
+use weir_commands::shipments::hydration::{InspectForeign, Location, StartImport};
 use weir_commands::volumes::CreateVolumes;
 use weir_core::{CellId, Policy};
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_commands::copies::Original;
-use weir_commands::hydration::Source;
 use weir_commands::mirrors::MirrorId;
 use weir_commands::moves::MoveId;
 use weir_commands::schedules::Plan;
+use weir_commands::shipments::hydration::Source;
 use weir_commands::shipments::{Backup, Place, ShipmentId, Target};
 use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;

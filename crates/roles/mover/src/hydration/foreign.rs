@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_commands::hydration::{Foreign, Location};
 use weir_commands::shipments::Setback;
+use weir_commands::shipments::hydration::{Foreign, Location};
 use weir_host::Host;
 use weir_host::bucket::{Bucket, Part};
 use weir_nbd::{Client, ClientError, Errno};

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_commands::hydration::{self, HydrationWork};
 use weir_commands::shipments::Setback;
+use weir_commands::shipments::hydration::{self, HydrationWork};
 use weir_wire::forward::hydration::{CHUNK_BYTES, Content, SupplyError};
 use weir_wire::{AdminError, refusal};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use weir_admin::Client;
-use weir_commands::hydration::{self, FindOwner};
+use weir_commands::shipments::hydration::{self, FindOwner};
 use weir_core::compat::Gate;
 use weir_core::{VolumeId, checksum};
 use weir_rpc::{Addressee, Call, Link};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_commands::hydration::pinned_by;
+use weir_commands::shipments::hydration::pinned_by;
 use weir_commands::shipments::{Place, Setback};
 
 use super::catalogue::{Entry, path_of_entry, path_of_tombstone};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_commands::hydration::{
+use weir_commands::shipments::hydration::{
     FindOwner, Foreign, HydrationWork, InspectForeign, Location, Owner, Source, StartImport, pin_of,
 };
 use weir_commands::shipments::{Found, Question, ShipmentId, ShipmentReport};

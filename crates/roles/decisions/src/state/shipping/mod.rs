@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use weir_commands::copies::Remote;
-use weir_commands::hydration::Source;
+use weir_commands::shipments::hydration::Source;
 use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment, Target, check_backup_name};
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use weir_commands::hydration::Source;
+use weir_commands::shipments::hydration::Source;
 use weir_commands::shipments::{
     BackupScheduleReport, BackupsReport, Kind, ListShipments, PER_PAGE, ShipmentId, ShipmentReport,
     TargetReport,

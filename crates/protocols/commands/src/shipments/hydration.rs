@@ -6,8 +6,8 @@ use weir_core::{StoreId, VolumeId};
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
 
+use super::{Backup, Place, ShipmentId, Target};
 use crate::holds::SnapshotIdentity;
-use crate::shipments::{Backup, Place, ShipmentId, Target};
 
 const MAX_URL_BYTES: usize = 2048;
 const PIN: &str = ".pin-";

@@ -1,5 +1,7 @@
 //! The calls by which operators start backups and restores, and by which movers get them to do. `journal/backups.md` has the design.
 
+pub mod hydration;
+
 use std::fmt;
 use std::str::FromStr;
 
@@ -9,9 +11,9 @@ use weir_core::{CellId, Policy, VolumeId, is_plain_name};
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
 
+use self::hydration::{Foreign, HydrationWork};
 use crate::copies::{CopyWork, Remote};
 use crate::holds::SnapshotIdentity;
-use crate::hydration::{Foreign, HydrationWork};
 use crate::mirrors::{DescribeForMirror, Description, Letter, Reply};
 use crate::schedules::Plan;
 use crate::snapshots::parse_snapshot_name;
