@@ -5,7 +5,7 @@
 
 ## Seeds
 
-Of 1,141 new seeds of twenty kinds, on builds from 59874ecb to 4e6b21a4, these two ended in a wait. No checker reported a lost write or a wrong byte. The goal was 10,000, for which the machine had no time.
+Of 1,713 new seeds of twenty kinds, on builds from 59874ecb to 4e6b21a4, these two ended in a wait. No checker reported a lost write or a wrong byte. The goal was 10,000, for which the machine had no time.
 Over a third were of the cheap kinds `--full`, `--beyond`, `--promised-room`, `--backups` and `--mirrors`, so the rate cannot be compared with earlier ones.
 
 | Seed | Failure | What its log shows |
