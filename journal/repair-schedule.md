@@ -39,4 +39,6 @@ their jobs are given up and begun again, and more is degraded than the loss had 
 The window shrinks while reads spend over half a second in the network, which is a third of the silence that makes a node suspect. Sources say how long they had each read, so busy spindles do not count.
 It does not open wider than the jobs did before, and so changes nothing on a network that keeps up. The simulated link is one queue for all connections, which is harder on heartbeats than a real one. None of this has run on many machines.
 
+The scenario passes with three seeds of four. In the fourth it took as long, but two nodes were suspect for a few seconds late in the repair. Quick answers widen even a window that is not full, which may be the cause.
+
 To keep the bound there, guests would have to give way to repair at their gateways. That was not built.
