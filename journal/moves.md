@@ -44,6 +44,11 @@ None of these needed a fault. The seeds had checked data, and had repeated every
 - **After a purge of the moved volume, an undeletion brought back the bytes from before the move.** The old copy now has a name of its own.
 - Lists showed the name twice for a moment.
 
+## A volume that has moved is not deleted
+
+A deletion by identifier counts as done if that volume is no longer in its cell. After a move that was false. The volume now remembers its former identifiers, and such a deletion looks for it by name, and then in every cell, since it may have been renamed.
+The price is that a repeated deletion lists all cells, and fails while one is silent.
+
 ## What remains
 
 - A volume with a running guest does not move.

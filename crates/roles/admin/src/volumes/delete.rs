@@ -7,7 +7,7 @@ use serde::Serialize;
 use weir_commands::guarded::{RemoveFromCell, RemoveVolumes, Revisions};
 use weir_commands::names::{DeleteAndPurge, PurgeVolumes};
 use weir_commands::seen::no_longer_the_same;
-use weir_commands::volumes::DeleteVolumes;
+use weir_commands::volumes::{DeleteVolumes, VolumeReport};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, ErrorCode, refusal};
@@ -158,15 +158,27 @@ impl Client {
         if self.cells().await?.len() == 1 {
             return Ok(());
         }
-        match self.describe(&name.into()).await {
-            Ok((_, now)) if now.former_ids.get().is_some_and(|all| all.contains(&id)) => {
-                let (cell, id) = (now.info.id.cell, now.lasting_id());
-                Err(refusal!(VolumeChanged, "volume '{name}' has moved to cell {cell}, and is {id} now")
-                    .volume(name))
+        let has_left = |it: &VolumeReport| it.former_ids.get().is_some_and(|all| all.contains(&id));
+        let moved = match self.describe(&name.into()).await {
+            Ok((_, now)) if has_left(&now) => Some(now),
+            Err(why) if why.code != ErrorCode::NoSuchVolume => return Err(why),
+            // It may have been renamed since.
+            _ => {
+                let cells: Result<Vec<_>> =
+                    self.of_each_cell(Client::volumes_in_cell).await?.into_iter().collect();
+                let cells = cells
+                    .map_err(|why| why.context(format_args!("cannot tell whether '{name}' has moved")))?;
+                cells.into_iter().flatten().find(has_left)
             }
-            Err(why) if why.code != ErrorCode::NoSuchVolume => Err(why),
-            _ => Ok(()),
-        }
+        };
+        moved.map_or(Ok(()), |now| {
+            let (cell, id, new_name) = (now.info.id.cell, now.lasting_id(), &now.info.name);
+            Err(refusal!(
+                VolumeChanged,
+                "volume '{name}' has moved to cell {cell}, and is '{new_name}' ({id}) now"
+            )
+            .volume(name))
+        })
     }
 
     async fn are_deleted(&self, ids: BTreeSet<VolumeId>) -> Result<bool> {

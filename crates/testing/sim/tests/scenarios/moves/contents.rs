@@ -267,3 +267,21 @@ fn status_proposes_a_move_out_of_a_full_cell_and_a_full_one_takes_none() {
     site.check_has_only(&["hog", "idle", "large"]);
     [&idle, &large].into_iter().for_each(|it| site.check_holds(it));
 }
+
+#[test]
+fn a_volume_that_has_moved_and_been_renamed_is_not_said_to_be_deleted() {
+    let site = two_cells();
+    let Site { cluster, client } = &site;
+    written(&site, "v");
+    let old = describe(&site, "v").named();
+    start(&site, "v");
+    site.await_end_of_moves();
+    let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w").await);
+    cluster.wait("a rename", rename).unwrap();
+
+    let delete = |volume| cluster.wait("a deletion", client.ensure_deleted(volume, true, true, true));
+    assert_eq!(delete(&old).unwrap_err().code, ErrorCode::VolumeChanged);
+    let new = describe(&site, "w").named();
+    delete(&new).unwrap();
+    delete(&old).unwrap();
+}
