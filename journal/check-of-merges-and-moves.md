@@ -8,11 +8,11 @@ The machine was overloaded throughout. It began with a17a0794, and tried each la
 
 | | What happened | What it took | Runs | Now |
 |---|---|---|---|---|
-| 1 | **A volume that was in use gave errors for good** | Its backup was deleted while it was being restored instantly in another cell | 1 of 1. In one cell the deletion waits | Mended before it landed. The scene passes |
+| 1 | **A volume that was in use gave errors for good** | Its backup was deleted while it was being restored instantly in another cell | 1 of 1. In one cell the deletion waits | Mended before it landed, except [until a mover has pinned the backup](hydration.md). The scene passes |
 | 2 | **The last sectors of a restored volume would have become zeros** | It ended within a block, was grown while it hydrated, and was written there | Found by reading, before it landed | Mended. The scene passes |
 | 3 | **A deletion was confirmed, and the volume lived on** | It met the end of a move | 9 in 25 moves | Mended. The scene passes |
 | 4 | **A purged volume came back with the bytes from before its move** | `undelete` found the copy that the move had left, which the purge had not erased either | 1 of 1 | Mended. The old copy has another name, but a purge still leaves it |
-| 5 | A volume that existed was denied, by a forced rename and to a client of NBD. Lists had it twice | They met the end of a move | 7 of 18 renames, and 12 handshakes in 25 moves | Clients and lists are mended. The rename failed as often after its first mending, and the second is not checked yet |
+| 5 | A volume that existed was denied, by a forced rename and to a client of NBD. Lists had it twice | They met the end of a move | 7 of 18 renames, and 12 handshakes in 25 moves | Mended, the rename at the second try. The scenes pass |
 | 6 | A volume that had been promised flash did not get it, and 10 to 63% of its reads missed | Another such volume had been deleted and was still kept, or had lost its class while its gateway restarted | 2 scenes of 2. Those with a purge or a running gateway pass | Mended. Both pass |
 | 7 | The same, with 5 to 7% | It was a clone, and overwrote its template's blocks. Or it had been rolled back, and overwrote its snapshot's | Every run. A flattened clone passes | **Open,** and among the known issues |
 | 8 | A repair took 59 s, where 43 had been stated and others took 25 to 29 | An orderly restart of the leader on the way | 1 of 1 | Mended. It takes 28 s |
@@ -66,7 +66,19 @@ These used one build of all the round's work, from before the last mendings of t
 | An upgrade from 0.3.1 with credentials, which went back once | Held in 980,000 |
 | [The audit's](../audit/README.md) `mixed-3`, `destroy-2`, `blackout-3`, `full-2`, `cells-2`, `power-3`, `sharing-2` and `checked-jobs-3`, for 60 s each | 36 promises held in 490,000 answers and 174 faults. P52 broke at its [stated limit](../docs/reference/promises.md#limits), as in each earlier audit. The other 31 were not exercised |
 
-An author's run of the third load had ended as broken, through an error of the tester's. It insisted on resuming a forgotten node a second after that node's repair had ended, which the guide does not promise.
+A second build had those mendings too. It lacked only a move of one module and 49c73d67, which reads as equivalent to what it replaces.
+
+| Load | Result |
+|---|---|
+| A full, aged cell, a cell with every kind of client, and instant restores, all with credentials | Held in 2.2 million requests and 180 faults |
+| The audit's `crash-3`, `rot-2`, `repeats-3`, `tight-3`, `lost-store-3` and `tenants-3` | 270,000 answers and 103 faults. P20 broke at its stated limit: six trims and zeroings that began or ended within a block got ENOSPC in a full cell. The two sets exercised 44 of the 68 promises |
+| 30 moves with 17 undeletions and 13 restores, against the model | Held |
+| Imports of an image and of an NBD export that end within a block, with writes meanwhile | Held, without faults |
+| Instant restores that pin their backup | It stayed whole after two of them. Deleted during a third, it left the bucket at that one's end |
+
+Two scenes first failed for lack of room, in the tester's own tmpfs and in its own small cell, and passed once they had some. Status had named the cause of the second.
+
+An author's run with twelve volumes had ended as broken, through an error of the tester's. It insisted on resuming a forgotten node a second after that node's repair had ended, which the guide does not promise.
 It now accepts that refusal if no extent names the node. The same seed is in the table, but did not come to that fault.
 
 ## Not tried
@@ -74,7 +86,7 @@ It now accepts that refusal if no extent names the node. The same seed is in the
 - Speed. The machine was overloaded, and the builds were not release builds.
 - More than one machine, real disks that fail, and a real bucket.
 - The audit's other trials.
-- Imports of images and of NBD exports. Only instant restores were tried.
+- Imports under faults, or over HTTP.
 - Moves under the recording clients. They were checked against a model, with one request at a time.
 
 ## The cipher
