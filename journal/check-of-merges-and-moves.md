@@ -76,6 +76,10 @@ A second build had those mendings too. It lacked only a move of one module and 4
 | Imports of an image and of an NBD export that end within a block, with writes meanwhile | Held, without faults |
 | Instant restores that pin their backup | It stayed whole after two of them. Deleted during a third, it left the bucket at that one's end |
 
+**Last, fbb26545 itself was run,** for 35 to 50 s each. A cell with every kind of client and the audit's `power-3`, `last-copy-2` and `crash-2` held, in 740,000 requests.
+**The run in a full cell got stuck before its last reading, and the cause is not traced.** `volume evict --all` was given while all nodes were frozen, and succeeded when they woke.
+The rollback after it was then refused for over 100 s, because of a client that had not said goodbye. That may be a connection which had waited and was let in after the eviction. The run had reported no wrong answer until then.
+
 Two scenes first failed for lack of room, in the tester's own tmpfs and in its own small cell, and passed once they had some. Status had named the cause of the second.
 
 An author's run with twelve volumes had ended as broken, through an error of the tester's. It insisted on resuming a forgotten node a second after that node's repair had ended, which the guide does not promise.
