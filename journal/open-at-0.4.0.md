@@ -29,11 +29,19 @@ The logs of the seven were read at 14bbf5b8.
 
 ## The outside checks
 
-With sorted runs, the tests' build of c12e5106 passes `compressible`, `snapshots`, `power-loss`, `one-writer`, `stolen-disk.py` and the scripts of L7, L16, S1 and S2. The other scripts of bugs were not run again.
-`backup.py` misses only its limits on speed, beside the running tests: 22 MiB/s of scattered changes where it asks for 30, and restores of 136 and 173 where it asks for 250.
+These ran once at 2c9a07b0, in the profile `quick`, on a machine that did nothing else. All but the first shared it side by side, on eight cores each, and `quarter-peak` on sixteen.
 
-**`full-cell` fails, and 0.3.1 passes it.** In one run of each, side by side on an otherwise idle machine, both carried the rate. The write p99 was 446 ms against 6.6, and the longest stall 1.3 s against 0.24.
-Beside the running tests, the new build carried only two thirds of the rate. It is the tests' build against a release build, and the cause has not been traced.
+| Check | Result |
+|---|---|
+| `thousand` | **Fails** only its limit of 32 GiB of resident memory when nearly idle. It carried 49,946 op/s through the loss of two nodes with a read p99 of 3.2 ms, and idles on 2.2 cores |
+| `flash` and `late-node`, without the read cache | Pass |
+| `flash-classes` | **Fails** its limit of 2% of slow reads after the loss |
+| `neighbours` | **Fails** with a write p99 of 10.4 ms, against 10 |
+| `quarter-peak` | **Fails** on slow reads in the 20 s after the loss, and with a write p99 of 77 ms. It passed at b22fb960, with a whole machine and a release build. This is not traced |
+| `backup.py` | **Fails** only its limits on speed: 26 MiB/s of scattered changes against 30, and restores of 152 and 231 against 250 |
+| `compressible` and `stolen-disk.py` | Pass. In the first, writes that were refused in the end had waited for up to 76 s |
+
+`full-cell` [last carried its rate](merge-turns.md#turns-and-what-failed-on-the-way) with a write p99 of 8 to 9 ms.
 
 At 73e3ece4, `snapshots` and the scripts of S10 and S11 pass. With the changes of 59874ecb, in the profile `quick`, so do `power-loss`, `one-writer`, and `lose-the-store` in all six ways with the word given in advance.
 So do the scripts of L7, L15's rename, L17 to L20, and S1 to S5, with their controls. These can no longer set their scenes:
@@ -45,15 +53,14 @@ So do the scripts of L7, L15's rename, L17 to L20, and S1 to S5, with their cont
 | L4 | It needs a cell that an earlier release has begun, so it passes without showing anything, and its control stops | `real::old_gateways` runs its scenes beside 0.3.1. [An earlier copy](replaced-tests-0.4.0.md) passed beside 0.3.0 |
 | S3's control | Its data compresses, so the cell never fills | A copy that writes noise passes, with its control and with `lose` |
 
-**`thousand` fails on 24 busy cores, and has not run on a quiet machine.** Both runs had no error, carried the rate and healed within 4.4 s, but missed the limit of 1% of slow reads. The load itself ran 5 to 9 ms late.
-At 488702ed, 49% were slow, and some volume fell 17 s behind. At 4e6b21a4, 16% were, with a p99 of 41 ms. Nearly idle it takes 2.3 cores, where 3 are allowed and an earlier release took 1.1. It needs about 65 GB.
-
 The scripts of the older bugs were not run as a whole. Those for protocols will need copies, because they run unlabelled nodes at one address and give each NVMe path a new identity. Others will need `If-Match`, a goodbye, or `weir metadata begin`.
 
 ## Leads
 
 - Two scenarios hold only for some seeds. At 59874ecb, `fills_that_outrun_their_flushes_are_slowed_and_never_stalled` failed with 4 of 7, and `a_hundred_clones_on_sixteen_gateways…` with 1 of 9. Their own seeds were among those.
-- Once, a use remained after `weir volume evict --all` had succeeded.
+- Twice, a use remained after `weir volume evict --all` had succeeded. [The second time](check-of-merges-and-moves.md#the-last-runs) all nodes had been frozen, and a rollback stayed refused.
+- A closed loop on four nodes [stalls for 2 s](reads-on-borrowed-threads.md#one-node) when one is killed.
+- `a_repair_through_narrow_links…` fails with one seed of four, and `quiet_volumes_stay_quick_beside_random_floods` has little margin.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.
 - The model of NVMe hosts lacks the rule of one address.
@@ -62,12 +69,13 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 
 ## Tests that have become less strict
 
-[The independent check](check-of-sorted-runs.md) names them, and they have not been mended. The changes of tests after fcb668e9 have had no independent review.
+[An independent check](check-of-sorted-runs.md) named them, and [the next](check-of-merges-and-moves.md#changed-tests) found most of them mended. It has reviewed every change of a test from 8a610585 to fbb26545.
 
 ## Still to be built
 
-- [`real-peak`](real-peak.md) passes at no rate, and that entry has the next steps. The judge's other scenarios of ageing and full cells, and `scripts/aged-main-job`, have not run with sorted runs.
-- Requests still have [their own tasks](turns.md), and [nodes have no shards](node-batches.md). One window of the mixed load was 40% slower after the nodes' changes, and nothing has run in turn to confirm or refute that.
+- [`real-peak`](real-peak.md) does not pass at half its rate, and that entry has the next steps. The run at full size has not been repeated since [its table](where-the-time-goes.md).
+- Requests still have [their own tasks](waiting-for-memory.md), and [nodes have no shards](reads-on-borrowed-threads.md). Large writes are [slower than in 0.3.1](waiting-for-memory.md#beside-031).
+- [`garbage-and-loss`, `skew-striped` at 95% and the spindles' time for a MiB written](cheaper-merges.md#what-is-open) miss their aims. `scripts/aged-main-job` last missed its read p99, with 22 ms.
 - The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.
-- [Backups](backups.md) missed the outside check's two limits on speed, with a debug build on a busy machine. Their targets' keys are not under the root key. Mirrors and moves are not built.
+- Running guests do not [move between cells](moves.md#what-remains). There is no CSI driver, and no run on 1,000 machines.
 - Three of the stops in the known issues were to be fixed and are not: a move between threads before an outage, the stop of a shared volume's owner, and a link that turns slow.

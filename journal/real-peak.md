@@ -1,12 +1,82 @@
 # The main job with sorted runs, on real processes
-<!-- Volumes: what `real-peak` does with sorted runs, encryption and cheaper requests together, and why it still passes at no rate -->
+<!-- Volumes: the rate at which `real-peak` passes, how it got there, and what stands in the way of half its rate -->
 
-The aim was that `real-peak` passes at half its rate. **It has not passed at any rate.** No answer was wrong.
-Without a repair, the aged cell meets the limits on latency up to about 0.27 of the rate, which is 20,000 op/s. During the repair it misses them at 0.18.
+The aim is that `real-peak` passes at half its rate. **It is on the edge at 0.3,** which is 22,500 op/s. A trial build passed there once, and the release build missed by a hundredth of a per cent. No answer was wrong.
 
-**`peak-from-nodes` carries 5 to 14% less than in 0.3.1,** and both releases fail it on the machine that we had.
+## The figures
 
-## The final figures
+These are of a release build of 0e3d92d3, with the scenarios as written, on one VM with 32 cores of a Zen 3. The load ran 2 to 8 ms late at p99, and once 76, so the judge calls all latencies doubtful.
+Each rate of `real-peak` ran once, and a failure lowered the next. 1f80aa91 was not given it, for lack of time.
+
+| Rate | Carried, op/s | µs for each | Slow reads before the loss, and after, % | Write p99, ms | Healed, s, and as stated | Cores that the host withheld |
+|---|---|---|---|---|---|---|
+| 0.4 | 30,003 | 607 | **1.27, 2.13** | **22** | 28, 33 | 0.5 |
+| 0.35 | 26,244 | 652 | 0.43, **2.74** | **23** | 29, 34 | 1.2 |
+| 0.3 | 22,505 | 658 | 0.72, **1.01** | 14 | 26, 34 | 1.0 |
+
+With `--compressible 50` it passed at 0.4, with 0.23 and 0.61% and 523 µs. That was one run of the profile `quick`, on another VM that has AVX-512.
+
+`peak-from-nodes` ran three times in turn with 1f80aa91. Every run was overloaded and failed, with a read p99 of 10 to 48 s. The second of each also did not finish its load.
+
+| | 0.3.1 | 0.4.0 |
+|---|---|---|
+| Carried, thousands of op/s | 294, 261, 265 | 284, 227, 273 |
+| µs for each | 90, 96, 93 | 92, 107, 92 |
+| Cores that the host withheld | 0, 0.4, 0.3 | 0, 1.9, 0.4 |
+| The fill, writes a second | 3,331, 4,638, 4,365 | 3,613, 3,520, 3,300 |
+
+So small requests are about level with 0.3.1 again, and far from the goal of 55 µs. Nodes' loops take 14 cores and gateways' 11, half of it in the kernel. Flash gets 6.7 bytes for each that is written.
+
+## How it got there
+
+These are single runs of the profile `quick`, on VMs with 32 cores of a Zen 3. The cell was aged at half the rate, and the last read-back was left out. Each row has many changes, whose own entries give what is known of their gains by themselves.
+
+| Build | At 0.3: slow reads before the loss, and after, % | Write p99, ms | µs for an operation, and in the repair | `peak-from-nodes` |
+|---|---|---|---|---|
+| With [parallel merges](merge-turns.md), [bulk work off the nodes' loops](bulk-work-in-nodes.md) and [fewer misses](misses-at-peak.md) | 1.2, 4.6 | 39 | 738, 926 | |
+| a17a0794, with [repair's schedule](repair-schedule.md). Its host withheld 11 cores, and 2 in the last column | 66, 89 | 13,000 | 666, 890 | 240,000 op/s at 107 µs |
+| With [heaps on huge pages and gateways that pause](waiting-for-memory.md), and [merges that read only live slots](cheaper-merges.md) | **0.28, 0.87** | **11** | 648, 797 | 289,000 at 92 |
+
+The second row shows only what a contended host does. Since then each machine is first loaded for 15 s, and is given back if its host withholds over a core.
+
+## What stands in the way
+
+The third build then ran at 0.5 and 0.7 for 20 s each, with no further loss. It had 1.9 and 19% of slow reads, at 497 and 409 µs, on 23 and 26 of the 32 cores with the load's own.
+
+1. **Merges fill the processors at 0.5.** Where nothing had to be merged, that rate took 22 cores and had 0.02% of slow reads. With merges of 680 MiB/s it took 27, and with a repair too, 28. Those two figures had the last row of the next table.
+2. **Bytes.** For each that guests write, spindles get 6.8 and flash 4.8. Merges move 1.9, which [is their floor](cheaper-merges.md#the-planner-is-at-its-floor) in this room. Nearly all of the log is destaged before its flush, which is 3 of the 6.8 and not needed.
+3. **The second of the loss has about 14% of slow reads,** which is over a quarter of all that may be slow in 50 s. In a later run, nine tenths of the slow reads' time after the loss was in decoding.
+4. **Single loops are 70% busy at 0.5,** and a large node's is 85% busy at 0.7. Such a node does not lend its connections, since that needs a machine that is under 60% busy.
+5. **The roles' own code is flat.** A gateway with real requests is [within 1.4 times the floor](waiting-for-memory.md#the-budget-beside-the-floor) for its traffic, and a node [within twice](reads-on-borrowed-threads.md#the-main-job).
+
+## Switches that were tried
+
+One aged cell ran windows of 11 s at 0.5, and the switches were changed between them. **The trial had a flaw.** Every window had the same seed, so it overwrote the same blocks, and merges all but stopped. The rows thus say nothing about a cell that merges.
+No window but the first had over 0.1% of slow reads. Each row has two windows. None was kept or committed, since each is a constant or one call.
+
+| Switch | µs for an operation | Median read, ms | Cores' worth that loops waited for a core |
+|---|---|---|---|
+| None | 464, 456 | 1.9, 1.6 | 2.2, 2.1 |
+| Pauses from 45% of the cores on, and not 65% | **405, 404** | 2.5, 2.5 | 1.2, 1.2 |
+| Pauses a third as long | 476, 467 | 1.3, 1.3 | 2.9, 2.6 |
+| No pauses below 82% | 484, 478 | 1.2, 1.1 | 3.0, 2.8 |
+| Gateways hand off smaller transfers | 452, 457 | 1.6, 1.7 | 2.1, 2.0 |
+| Threads are added up to 82% of the cores, and not 60% | 458, 457 | 1.7, 1.7 | 2.2, 2.2 |
+| Helpers under `SCHED_IDLE` | 462, 458 | 1.8, 1.7 | 1.4, 1.4 |
+| That, with the shorter pauses | 477, 477 | 1.3, 1.3 | 2.2, 2.2 |
+
+The last had the best tail, and was then given the real loss at 0.5. It failed, with 1.0 and 3.1% of slow reads and a write p99 of 123 ms. Helpers waited for a core four times as long as they ran, and writes wait for them.
+Earlier pauses save an eighth, but only while cores are not short, and they make reads wait beside idle cores. Whether they raise the rate that passes is not known.
+
+## What to do next
+
+1. Keep the log on flash until its flush. [The budget for waiting logs](cheaper-merges.md#what-is-open) lies above the fill at which nodes destage.
+2. Try earlier and longer pauses, and lending from 55% on, in windows with different seeds.
+3. Trace the first second after the loss.
+
+## The first build with sorted runs
+
+It passed at no rate, and carried less in `peak-from-nodes` than 0.3.1.
 
 These are of release builds, with both scenarios as written, on one VM with 32 cores and no AVX-512. The new build is 3cd51ab8 with the shorter flushes below, so it lacks the last fixes before the release.
 The load ran 3 to 8 ms late at p99, so the judge calls all latencies doubtful. No run had a wrong answer or an error.
@@ -39,7 +109,7 @@ For 12.2 GB that guests wrote, flushes wrote 7.8, merges 14.7, spindles got 73.9
 
 We have not separated the causes. The new release encrypts, and flushes about a fifth of what is written, where the old one let nearly all of it die in the log. The shorter flushes may have a part in the slower fill.
 
-## How we explored
+### How we explored
 
 Two runs had an idle VM with 32 cores and no AVX-512, and the profile `quick`. Both aged and warmed the cell at `--rate-scale 0.4`, had the rate of the loss edited, and left out the final read-back.
 Status and the threads' processor time were read every 10 s. The load itself ran 2 to 5 ms late at p99. Each figure is from one run.
@@ -55,7 +125,7 @@ Status and the threads' processor time were read every 10 s. The load itself ran
 
 Slow reads are given for each 5 s, and the p99 is that of the worst second among them, except at 0.27. At 0.18 the cell healed in 23 s, of a stated 36.
 
-## What stands in the way
+### What stood in the way
 
 1. **Repair fills the large nodes' own threads.** It takes the nodes from 5.5 cores to 11.3, and their busiest thread from 51% to 92%. Spindles are only 50 to 65% busy.
    A node runs up to 24 jobs at once, each of which reads four pieces of 3 MiB, and checks and decodes them on the thread that serves clients. Nothing paces that by the thread's load.
@@ -66,7 +136,7 @@ Slow reads are given for each 5 s, and the p99 is that of the worst second among
    At 0.33 a merge copied 9 MiB on average and took 860 ms, and a volume has one at a time. So the hottest volumes fall behind after the loss, and their writes are paced.
 5. **Logs are destaged before they are flushed.** All journals together hold about 2 s of writes at 0.27, and a log's extent lasts about as long. Destaging takes 12 to 21% of the spindles at any of these rates.
 
-## What was changed, and what was tried
+### What was changed, and what was tried
 
 | Change | Its gain by itself | Verdict |
 |---|---|---|
@@ -77,14 +147,6 @@ Three ideas were dropped on paper. Flushes that are short enough to beat destagi
 Longer flushes keep more copies, whose room is taken from garbage. Outputs of twice the length save a sixth of a merge's spindle time, and their room costs about half of that again.
 
 A quarter of the cell on a shared machine gave useful counts of bytes, and no useful latency: its gateway's threads waited for a core longer than they ran.
-
-## What to do next
-
-1. Check and decode a repair's rows on the pool, and admit its jobs by the load of the node's thread, down to the rate that the stated bound counts on. Here that has a third to spare.
-2. Find out which reads miss after a loss. The cache shrinks by an eighth, and each merge offers flash every block whose granule was ever read, which may push out better ones.
-3. Let a volume read for its next merge while the last is being written.
-4. Let garbage lie in the headroom as far as merges can free it faster than a repair fills it. Only more room makes merges much cheaper.
-5. Trace what `peak-from-nodes` has lost. Begin with flushes of logs that would have died by themselves.
 
 ## Replaced tests
 
