@@ -55,7 +55,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-verdict-on-nodes](one-verdict-on-nodes.md): only silence or a lasting lag has a node gone around, and nothing that is costly follows from a moment's doubt
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [overload](overload.md): why lateness everywhere is not taken for failure
-- [real-peak](real-peak.md): the rate at which `real-peak` passes, how it got there, and what stands in the way of half its rate
+- [real-peak](real-peak.md): how near `real-peak` is to passing, how it got there, and what stands in the way
 - [shipping](shipping.md): identities, holds and schedules of snapshots, and lists of their changes
 - [silent-cut](silent-cut.md): after a node was cut off, the hottest logs were sent to the smallest nodes
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow

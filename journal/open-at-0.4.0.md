@@ -73,7 +73,7 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 
 ## Still to be built
 
-- [`real-peak`](real-peak.md) does not pass at half its rate, and that entry has the next steps. The run at full size has not been repeated since [its table](where-the-time-goes.md).
+- [`real-peak`](real-peak.md) has passed at no rate with a release build, and that entry has the next steps. The run at full size has not been repeated since [its table](where-the-time-goes.md).
 - Requests still have [their own tasks](waiting-for-memory.md), and [nodes have no shards](reads-on-borrowed-threads.md). Large writes are [slower than in 0.3.1](waiting-for-memory.md#beside-031).
 - [`garbage-and-loss`, `skew-striped` at 95% and the spindles' time for a MiB written](cheaper-merges.md#what-is-open) miss their aims. `scripts/aged-main-job` last missed its read p99, with 22 ms.
 - The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.

@@ -1,7 +1,7 @@
 # The main job with sorted runs, on real processes
-<!-- Volumes: the rate at which `real-peak` passes, how it got there, and what stands in the way of half its rate -->
+<!-- Volumes: how near `real-peak` is to passing, how it got there, and what stands in the way -->
 
-The aim is that `real-peak` passes at half its rate. **It is on the edge at 0.3,** which is 22,500 op/s. A trial build passed there once, and the release build missed by a hundredth of a per cent. No answer was wrong.
+The aim is that `real-peak` passes at half its rate. **A release build has passed it at no rate.** It missed by a hundredth of a per cent at 0.3, where a trial build had passed once, and then by more at 0.25. No answer was wrong.
 
 ## The figures
 
@@ -13,6 +13,9 @@ Each rate of `real-peak` ran once, and a failure lowered the next. 1f80aa91 was 
 | 0.4 | 30,003 | 607 | **1.27, 2.13** | **22** | 28, 33 | 0.5 |
 | 0.35 | 26,244 | 652 | 0.43, **2.74** | **23** | 29, 34 | 1.2 |
 | 0.3 | 22,505 | 658 | 0.72, **1.01** | 14 | 26, 34 | 1.0 |
+| 0.25, at 2c9a07b0 on another such VM | 18,764 | 698 | 0.36, **1.67** | 16 | 29, 34 | 0.1 |
+
+**So a lower rate does not cure it.** The first 5 s after the loss had 6.9, 11.1, 4.6 and 9.6% of slow reads, in the table's order. They alone take half to all of what 50 s may have, however idle the machine is.
 
 With `--compressible 50` it passed at 0.4, with 0.23 and 0.61% and 523 µs. That was one run of the profile `quick`, on another VM that has AVX-512.
 
@@ -70,9 +73,9 @@ Earlier pauses save an eighth, but only while cores are not short, and they make
 
 ## What to do next
 
-1. Keep the log on flash until its flush. [The budget for waiting logs](cheaper-merges.md#what-is-open) lies above the fill at which nodes destage.
-2. Try earlier and longer pauses, and lending from 55% on, in windows with different seeds.
-3. Trace the first second after the loss.
+1. Trace the first seconds after the loss, which decide whether any rate passes.
+2. Keep the log on flash until its flush. [The budget for waiting logs](cheaper-merges.md#what-is-open) lies above the fill at which nodes destage.
+3. Try earlier and longer pauses, and lending from 55% on, in windows with different seeds.
 
 ## The first build with sorted runs
 
