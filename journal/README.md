@@ -149,6 +149,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [metadata-secret](metadata-secret.md): the secret that seals the nodes' copy of the metadata, and the directory after a loss of every store
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
+- [newcomer](newcomer.md): what confused a reader who had only the guides, and what was mended
 - [one-verdict-on-stores](one-verdict-on-stores.md): one verdict on a store, a backup and a copy
 - [preconditions](preconditions.md): why every change through the API needs the tag of an earlier answer, and what a tag is
 - [recipes](recipes.md): the chores under TLS, tried with a real libvirt, and how tests run them
