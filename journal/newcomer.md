@@ -27,9 +27,8 @@ The guest saw no error. A last backup was restored, and all 600 files had the ch
 | The folder `/srv/weir-backups` read as an example, but the mover's unit allows only that one | Backups |
 | A restored volume is said not to exist until it has been attached | [Backups](../docs/guide/backups.md#using-them) |
 
-## What was left in the program
+## What it found in the program
 
-- `weir join` accepts one disk as both spindle and flash, or a disk that is not blank, and reports success. The node then exits at every start, and only its log says why.
-- For a used disk, status advises `weir disk add` without the `--overwrite` that it needs, and counts the disk as failed.
-- An error from a backup target is the storage library's own, with the server's whole XML.
-- `weir plan 48TB 7x12TB` gives its table in TB, and the notes below it in TiB.
+`weir join` took one disk as both spindle and flash, and now refuses that. The message about a used disk now says how to erase it, and where a new node takes its flag. A backup target's errors begin with their cause, without the server's whole XML. `weir plan` no longer mixes TB and TiB.
+
+`weir join` still accepts a disk that is not blank, since a machine may join before `weir node rejoin --overwrite`. A new node then exits at every start, and only its log says why.

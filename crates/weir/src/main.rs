@@ -270,7 +270,15 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,
         Command::Node { action: Some(NodeAction::Local(action)), .. } => {
-            action.run(&host, &target()?.directory()?, output).await
+            let advice =
+                "a deployed node is run by its own machine, and `weir node rejoin` gives it new disks";
+            action
+                .run(
+                    &host,
+                    &target()?.directory().map_err(|why| anyhow::anyhow!("{why}, since {advice}"))?,
+                    output,
+                )
+                .await
         }
         Command::Node { action: Some(NodeAction::Any(action)), .. } => action.run(&client()?, output).await,
         Command::Node { role, .. } => {

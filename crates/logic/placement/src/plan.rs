@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir_core::size::{Size, usual_spindles};
+use weir_core::size::usual_spindles;
 use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme, Urgency};
 
@@ -111,9 +111,8 @@ fn why_stranded(capacities: &[u64], width: usize) -> Option<String> {
     let too_large = capacities.iter().filter(|&&capacity| capacity > level).count();
     (too_large > 0).then(|| {
         format!(
-            "a failure domain holds only one piece of an extent, and the others are full before the largest \
-             {too_large} can hold more than {} each; more nodes, or larger ones in place of the small, would help",
-            Size(level)
+            "a failure domain holds only one piece of an extent, so the others are full before the largest \
+             {too_large} can be filled; more nodes, or larger ones in place of the small, would help"
         )
     })
 }

@@ -35,6 +35,10 @@ pub fn opener(timeout: Duration) -> std::io::Result<OpenBucket> {
     // A runtime must not be dropped within another, and a process needs this one until it ends.
     let runtime: &Runtime = Box::leak(Box::new(runtime));
     Ok(Rc::new(move |address| {
+        if let Address::Folder(path) = address {
+            let missing = |why| BucketError(format!("the mover cannot open the folder {path}: {why}"));
+            std::fs::read_dir(path).map_err(missing)?;
+        }
         let store = open(address, timeout).map_err(explain)?;
         Ok(Rc::new(Store { store, threads: runtime.handle().clone() }))
     }))
@@ -87,7 +91,20 @@ fn explain(error: Error) -> BucketError {
         (error.to_string(), std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()));
     let cause = first.last().map(ToString::to_string).filter(|cause| !said.contains(cause));
     let said = cause.map_or(said.clone(), |cause| format!("{said}: {cause}"));
-    BucketError(said.split_whitespace().collect::<Vec<_>>().join(" "))
+    BucketError(in_plain_words(&said.split_whitespace().collect::<Vec<_>>().join(" ")))
+}
+
+/// Puts the cause first for the usual mistakes in an address, and leaves out the rest of an S3 server's document.
+fn in_plain_words(said: &str) -> String {
+    let element = |name: &str| Some(said.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
+    let request = said.split_once('<').map_or(said, |(request, _)| request).trim_end_matches([':', ' ']);
+    match (element("Code"), element("Message")) {
+        (Some(code), Some(message)) => format!("the server answers {code}, \"{message}\" ({request})"),
+        _ if said.contains("InvalidContentType") => {
+            format!("the server does not speak TLS, so its address may need http:// ({said})")
+        }
+        _ => said.into(),
+    }
 }
 
 struct Store {
@@ -177,5 +194,28 @@ impl Bucket for Store {
                 .and_then(|it| future::ok(Object { path: it.location.into(), bytes: it.size }));
             objects.try_collect().await
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_of_a_server_begins_with_its_cause() {
+        let said = "GET http://s3/b returned 404 Not Found: <?xml version=\"1.0\"?> <Error><Code>NoSuchBucket</Code>\
+                    <Message>The bucket does not exist</Message><RequestId>17</RequestId></Error>";
+        assert_eq!(
+            in_plain_words(said),
+            "the server answers NoSuchBucket, \"The bucket does not exist\" (GET http://s3/b returned 404 Not Found)"
+        );
+        assert!(in_plain_words("corrupt message of type InvalidContentType").contains("need http://"));
+        assert_eq!(in_plain_words("a <page> of a proxy"), "a <page> of a proxy");
+    }
+
+    #[test]
+    fn a_missing_folder_is_named() {
+        let refusal = opener(REQUEST_TIMEOUT).unwrap()(&Address::Folder("/no/such".into())).err().unwrap();
+        assert!(refusal.0.starts_with("the mover cannot open the folder /no/such: No such"), "{}", refusal.0);
     }
 }

@@ -3,6 +3,7 @@
 //!
 //! It writes to no disk of the node's, and restarts nothing.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
@@ -60,7 +61,13 @@ impl Join {
     }
 
     fn disks(&self) -> Result<Vec<Disk<'_>>> {
-        self.slow_disk.iter().chain(&self.flash_disk).map(|disk| Disk::check(disk)).collect()
+        let flags = self.slow_disk.iter().chain(&self.flash_disk);
+        let disks = flags.map(|disk| Disk::check(disk)).collect::<Result<Vec<_>>>()?;
+        let mut seen = BTreeSet::new();
+        for disk in &disks {
+            ensure!(seen.insert(fs::canonicalize(disk.path())?), "{} is given twice", disk.path());
+        }
+        Ok(disks)
     }
 
     fn set_disks(&self, settings: &mut Settings) {
@@ -176,6 +183,13 @@ enum Disk<'a> {
 }
 
 impl<'a> Disk<'a> {
+    fn path(&self) -> String {
+        match self {
+            Self::Device { name, .. } => format!("/dev/{name}"),
+            Self::MountPoint(path) => path.to_string(),
+        }
+    }
+
     /// A mount point may have `=SIZE` after it, as for `weir node`.
     fn check(flag: &'a str) -> Result<Self> {
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "/-_.:=+@".contains(c);
@@ -202,15 +216,12 @@ fn give_to_node(disks: &[Disk]) -> Result<()> {
     let before = fs::read_to_string(UDEV_RULES).unwrap_or_default();
     let mut rules = before.clone();
     for disk in disks {
-        match *disk {
-            Disk::Device { name, is_link } => {
-                let key = if is_link { "SYMLINK" } else { "KERNEL" };
-                let rule = format!("SUBSYSTEM==\"block\", {key}==\"{name}\", OWNER=\"weir-node\"\n");
-                rules.extend((!rules.contains(&rule)).then_some(rule));
-                run("chown", ["weir-node", &format!("/dev/{name}")])?;
-            }
-            Disk::MountPoint(path) => run("chown", ["weir-node", path])?,
+        if let Disk::Device { name, is_link } = *disk {
+            let key = if is_link { "SYMLINK" } else { "KERNEL" };
+            let rule = format!("SUBSYSTEM==\"block\", {key}==\"{name}\", OWNER=\"weir-node\"\n");
+            rules.extend((!rules.contains(&rule)).then_some(rule));
         }
+        run("chown", ["weir-node", &disk.path()])?;
     }
     if rules != before {
         files::create_directory(Path::new(UDEV_RULES).parent().expect("it is in a directory"))?;

@@ -91,6 +91,7 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
         ("weir join s1.bundle", "needs --slow-disk"),
         (&join.replace("s1.bundle", ""), "no node has joined"),
         (&join.replace("wwn-1", "wwn-2"), "cannot find"),
+        (&join.replace("/srv/weir/flash", "/dev/disk/by-id/wwn-1"), "is given twice"),
         (&join.replace("/srv/weir/flash", "/srv/weir/../../etc"), "neither a block device nor"),
     ] {
         assert!(refuse(&mut root.command(mistake)).contains(error_message), "{mistake}");

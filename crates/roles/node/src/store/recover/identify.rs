@@ -34,7 +34,10 @@ pub enum DiskError {
         next = .0.get() + 1
     )]
     LeftBehind(ClusterVersion),
-    #[error("{path} holds something else: if nobody needs that, erase it or give --overwrite")]
+    #[error(
+        "{path} holds something else: if nobody needs that, zero its first and last MiB, or give --overwrite to the \
+         command that adds it. A new node takes that flag itself, which the package's unit reads from NODE_FLAGS"
+    )]
     Foreign { path: String },
     #[error(
         "{path} {OF_ANOTHER_NODE}, or to disks that this one had before: unless nobody needs what it holds, \
