@@ -58,7 +58,6 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 ## Leads
 
 - Two scenarios hold only for some seeds. At 59874ecb, `fills_that_outrun_their_flushes_are_slowed_and_never_stalled` failed with 4 of 7, and `a_hundred_clones_on_sixteen_gateways…` with 1 of 9. Their own seeds were among those.
-- Twice, a use remained after `weir volume evict --all` had succeeded. [The second time](check-of-merges-and-moves.md#the-last-runs) all nodes had been frozen, and a rollback stayed refused.
 - A closed loop on four nodes [stalls for 2 s](reads-on-borrowed-threads.md#one-node) when one is killed.
 - `a_repair_through_narrow_links…` fails with one seed of four, and `quiet_volumes_stay_quick_beside_random_floods` has little margin.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.

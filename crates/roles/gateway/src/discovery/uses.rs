@@ -17,12 +17,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use weir_core::FencingToken;
 use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::{FencingToken, VolumeId};
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
 use weir_wire::control::{Arrival, Departure, ReportGuestGone, ReportUses, UsesNoted};
 use weir_wire::types::uses::Access;
+use weir_wire::types::writers::Whom;
 
 /// The controller takes a report in one step.
 const MAX_EVENTS_PER_REPORT: usize = 512;
@@ -33,6 +34,8 @@ enum Event {
     Arrival(Arrival, oneshot::Sender<()>),
     Departure(Departure),
     RepeatUnsaved,
+    /// The sender is dropped once all earlier events have been answered.
+    Mark(oneshot::Sender<()>),
 }
 
 pub struct UseReports {
@@ -142,6 +145,33 @@ impl UseReports {
         self.all_sent.until(|| !self.is_sending.get()).await;
     }
 
+    /// Returns once the cell has heard of every connection that has ended so far, and will not hear again of those to these
+    /// `volumes` that are meant. An eviction can only give up the absent clients that are on record.
+    pub async fn give_up_absent(self: &Rc<Self>, volumes: &[VolumeId], whom: &Whom) {
+        let is_everybody = *whom == Whom::Connections(Vec::new());
+        if !is_everybody && !matches!(whom, Whom::OtherTenants(_)) {
+            return;
+        }
+        self.until_answered().await;
+        let is_meant = |it: &Arrival| {
+            volumes.contains(&it.volume) && (is_everybody || whom.includes_tenant(&it.user.tenant))
+        };
+        let ends =
+            Vec::from_iter(self.unsaved.borrow().values().filter(|it| is_meant(&it.0)).filter_map(|it| it.1));
+        if !ends.is_empty() {
+            ends.into_iter().for_each(|end| self.send(Event::Departure(Departure { is_final: true, ..end })));
+            self.until_answered().await;
+        }
+    }
+
+    async fn until_answered(self: &Rc<Self>) {
+        if self.is_sending.get() {
+            let (mark, passed) = oneshot::channel();
+            self.send(Event::Mark(mark));
+            let _it_is_only_dropped = passed.await;
+        }
+    }
+
     fn send(self: &Rc<Self>, event: Event) {
         self.waiting.borrow_mut().push_back(event);
         if let Some(gate) = self.gate.get()
@@ -162,7 +192,10 @@ impl UseReports {
                 arrivals,
                 departures,
             };
-            self.take_events(&mut report, &mut answers);
+            let _marks = self.take_events(&mut report, &mut answers);
+            if report.arrivals.is_empty() && report.departures.is_empty() {
+                continue;
+            }
             let noted = self.controllers.call(&report).await;
             self.keep_unsaved(report, &noted);
             for (token, answer) in answers {
@@ -207,8 +240,13 @@ impl UseReports {
         }
     }
 
-    fn take_events(&self, report: &mut ReportUses, answers: &mut Vec<(FencingToken, oneshot::Sender<()>)>) {
-        let mut waiting = self.waiting.borrow_mut();
+    /// Returns the marks among them.
+    fn take_events(
+        &self,
+        report: &mut ReportUses,
+        answers: &mut Vec<(FencingToken, oneshot::Sender<()>)>,
+    ) -> Vec<oneshot::Sender<()>> {
+        let (mut waiting, mut marks) = (self.waiting.borrow_mut(), Vec::new());
         let count = waiting.len().min(MAX_EVENTS_PER_REPORT);
         for event in waiting.drain(..count) {
             match event {
@@ -217,6 +255,7 @@ impl UseReports {
                     report.arrivals.push(arrival);
                 }
                 Event::Departure(departure) => report.departures.push(departure),
+                Event::Mark(mark) => marks.push(mark),
                 // No other report is under way now, so this brings back no use whose end has been answered.
                 Event::RepeatUnsaved => {
                     self.will_repeat.set(false);
@@ -231,6 +270,7 @@ impl UseReports {
                 }
             }
         }
+        marks
     }
 
     /// Before version 11, only the volume's record can note that an attachment's guest may come back. An NVMe host's

@@ -77,10 +77,12 @@ impl Route {
     /// nodes [lingers](Self::lingering_writers).
     pub fn evict(&self, poll: PollId, whom: &Whom) {
         // That is how an eviction of all begins. A gateway that has stopped since cannot name the clients that it had.
-        if self.info.shared && *whom == Whom::Connections(Vec::new()) {
+        let (clients, is_everybody) = (self.clients.borrow(), *whom == Whom::Connections(Vec::new()));
+        if self.info.shared && is_everybody {
             self.last_writers.borrow_mut().refuse_all(FencingToken(poll.0));
         }
-        let clients = self.clients.borrow();
+        // These are not listed, and their ends have yet to be reported.
+        clients.iter().filter(|it| is_everybody && it.has_hung_up()).for_each(|it| it.end_use());
         let what = match whom {
             Whom::FormerHosts(..) => "disconnecting a client whose attachment has ended",
             _ => "an operator has evicted a client",

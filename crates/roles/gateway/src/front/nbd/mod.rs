@@ -7,7 +7,7 @@ mod goodbye;
 mod requests;
 
 use std::net::IpAddr;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
@@ -25,7 +25,7 @@ pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
 
 async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
     let origin = stream.origin();
-    let visit = Visit { front: front.clone(), origin };
+    let visit = Visit { front: front.clone(), origin, stream: Rc::downgrade(&stream) };
     match front.within_handshake(origin, weir_nbd::negotiate(stream, front.host.tls(), &visit)).await {
         Some(Ok(negotiated)) => hand_off(&front, negotiated).await,
         Some(Err(error)) => tracing::debug!(%error, "a handshake ended without an export"),
@@ -49,6 +49,7 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Visit>) {
 struct Visit {
     front: Rc<Front>,
     origin: Option<IpAddr>,
+    stream: Weak<dyn Stream>,
 }
 
 impl Catalog for Visit {
@@ -79,7 +80,8 @@ impl Catalog for Visit {
         if may_be_served {
             opening::open_for_writes(&self.front, export).await;
         }
-        may_be_served
+        // One that has given up meanwhile never had the volume, and must not count as an absent client of it.
+        may_be_served && !self.stream.upgrade().is_some_and(|it| it.peer_has_closed())
     }
 
     async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String> {

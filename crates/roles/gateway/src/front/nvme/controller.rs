@@ -55,6 +55,10 @@ pub struct Controller {
 
 /// Serves an admin queue, and returns when its session has ended too.
 pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: Path) {
+    // A host that has given up its Connect must not count as an absent client.
+    if stream.peer_has_closed() {
+        return;
+    }
     let (front, Greeted { inbox, dialect, connect }) = (&*nvme.front, greeted);
     let (Path { export, attachment, rank, has_standby, seen, is_anothers, hold }, (events, news)) =
         (path, mpsc::unbounded());

@@ -314,3 +314,41 @@ fn a_guest_that_connects_while_no_disk_takes_writes_can_read_and_outlasts_its_ga
         assert_is_in_use(&cluster);
     }
 }
+
+/// The gateway repeats the use until it hears that it has been saved.
+#[test]
+fn an_eviction_ends_for_good_a_use_that_could_not_be_saved() {
+    for step in 0..8 {
+        let cluster =
+            with_snapshot(Cluster::new(step.into(), Shape { rebuild_after: 3600 * SECOND, ..shape() }));
+        let admin = weir_admin::Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
+        cluster.world.run_for(10 * SECOND);
+        (0..2).for_each(|node| cluster.process(Node(node)).pause());
+        cluster.world.run_for(20 * SECOND);
+        let guest = plain_client(&cluster, 0, "disk");
+        cluster.wait("a read", guest.read(0, 4096)).unwrap();
+        guest.close();
+        cluster.world.run_for(SECOND);
+        let disk = "disk".into();
+        let mut eviction = std::pin::pin!(admin.evict_all(&disk));
+        assert!(cluster.world.try_block_on(SECOND + step * SECOND / 16, &mut eviction).is_none());
+        cluster.heal();
+        cluster.wait("an eviction", eviction).unwrap();
+        cluster.world.run_for(step % 2 * 5 * SECOND);
+        roll_back(&cluster).unwrap();
+    }
+}
+
+#[test]
+fn a_client_that_gives_up_during_its_handshake_leaves_no_use() {
+    let cluster = with_snapshot(Cluster::new(1, shape()));
+    let (host, owner) = (cluster.world.host(), plain_client(&cluster, 1, "disk"));
+    write(&cluster, &owner);
+    cluster.process(Gateway(1)).pause();
+    let address = Gateway(0).nbd_address();
+    assert!(cluster.world.try_block_on(SECOND, Client::in_the_clear(&host, &address, "disk")).is_none());
+    cluster.heal();
+    drop(owner);
+    cluster.world.run_for(20 * SECOND);
+    roll_back(&cluster).unwrap();
+}
