@@ -8,10 +8,10 @@ The machine was overloaded throughout. It began with a17a0794, and tried each la
 
 | | What happened | What it took | Runs | Now |
 |---|---|---|---|---|
-| 1 | **A volume that was in use gave errors for good** | Its backup was deleted while it was being restored instantly in another cell | 1 of 1. In one cell the deletion waits | Mended before it landed, except [until a mover has pinned the backup](hydration.md). The scene passes |
+| 1 | **A volume that was in use gave errors for good** | Its backup was deleted while it was being restored instantly in another cell | 1 of 1. In one cell the deletion waits | Mended before it landed, and [later for the time before the pin](bugs/restore-before-its-pin.md). The scene passes |
 | 2 | **The last sectors of a restored volume would have become zeros** | It ended within a block, was grown while it hydrated, and was written there | Found by reading, before it landed | Mended. The scene passes |
 | 3 | **A deletion was confirmed, and the volume lived on** | It met the end of a move | 9 in 25 moves | Mended. The scene passes |
-| 4 | **A purged volume came back with the bytes from before its move** | `undelete` found the copy that the move had left, which the purge had not erased either | 1 of 1 | Mended. The old copy has another name, but a purge still leaves it |
+| 4 | **A purged volume came back with the bytes from before its move** | `undelete` found the copy that the move had left, which the purge had not erased either | 1 of 1 | Mended. The old copy has another name, and [a purge now takes it](bugs/moved-taken-for-deleted.md) |
 | 5 | A volume that existed was denied, by a forced rename and to a client of NBD. Lists had it twice | They met the end of a move | 7 of 18 renames, and 12 handshakes in 25 moves | Mended, the rename at the second try. The scenes pass |
 | 6 | A volume that had been promised flash did not get it, and 10 to 63% of its reads missed | Another such volume had been deleted and was still kept, or had lost its class while its gateway restarted | 2 scenes of 2. Those with a purge or a running gateway pass | Mended. Both pass |
 | 7 | The same, with 5 to 7% | It was a clone, and overwrote its template's blocks. Or it had been rolled back, and overwrote its snapshot's | Every run. A flattened clone passes | **Open,** and among the known issues |
@@ -77,7 +77,7 @@ A second build had those mendings too. It lacked only a move of one module and 4
 | Instant restores that pin their backup | It stayed whole after two of them. Deleted during a third, it left the bucket at that one's end |
 
 **Last, fbb26545 itself was run,** for 35 to 50 s each. A cell with every kind of client and the audit's `power-3`, `last-copy-2` and `crash-2` held, in 740,000 requests.
-**The run in a full cell got stuck before its last reading, and the cause is not traced.** `volume evict --all` was given while all nodes were frozen, and succeeded when they woke.
+**The run in a full cell got stuck before its last reading, and [the cause was traced later](bugs/use-outlives-its-eviction.md).** `volume evict --all` was given while all nodes were frozen, and succeeded when they woke.
 The rollback after it was then refused for over 100 s, because of a client that had not said goodbye. That may be a connection which had waited and was let in after the eviction. The run had reported no wrong answer until then.
 
 Two scenes first failed for lack of room, in the tester's own tmpfs and in its own small cell, and passed once they had some. Status had named the cause of the second.

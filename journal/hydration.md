@@ -38,7 +38,7 @@ Reads of that chunk's holes give EIO, the shipment reports a fault, and a waitin
 For the same reason the shipment cannot be cancelled. Both kinds of restore stay, since only the closed one promises that a volume which opens needs nothing else.
 
 At first only the volume's own cell held back a deletion of the backup. A test by somebody else restored into another cell and deleted the backup, and the guest had errors for good.
-Now the mover makes the pin of a backup that is never finished, which every deletion already respects, and the cell deletes that backup at the end. The bucket's format and its model stay as they are.
+Now a mover makes the pin of a backup that is never finished, [before the volume is created](bugs/restore-before-its-pin.md), which every deletion already respects, and the cell deletes that backup at the end. The bucket's format and its model stay as they are.
 At first that last deletion always swept the family, so a restore removed the packs of a backup whose table was missing for a moment. It now sweeps only if the backup has been deleted.
 
 An image is pinned by its size and its entity tag. An NBD export has nothing of the kind, so it must at least be read-only and keep its size.
@@ -64,6 +64,6 @@ Reading the code again found one wrong answer before any test had run. After a g
 - Until the volume is whole it takes no snapshot, so no backup either. A trim of stored blocks frees nothing, and a full cell can refuse it.
 - A read of a missing block waits while no mover runs, and for 10 s after one has died and before another takes over.
 - A volume that is deleted before it is whole gives errors for good in what it lacked, also if it is brought back.
-- An instant restore must be able to write its pin to the bucket. Another cell's deletion that comes before a mover has done so still takes the packs.
+- An instant restore must be able to write its pin to the bucket.
 - An export that is replaced by another of the same size is not noticed. NBD is read without TLS, and an image in S3 only through a public URL.
 - A running guest's disk cannot be a source. The recipe with `blockcopy` does that.

@@ -40,14 +40,13 @@ None of these needed a fault. The seeds had checked data, and had repeated every
 
 - **A deletion that met the last steps said that it had deleted a volume which lived on.** The directory recorded it for the old cell, which then no longer had the name. A forced rename said that there was no such volume.
   The directory now refuses both once the copy is whole, and lets no volume depart while one is on its way.
-- **So did a deletion by the old identifier,** which took the volume for one that had been deleted already. A volume now keeps its last 16 identifiers, and the deletion fails. That is found by the name, so it does not outlast a rename.
+- **So did a deletion by the old identifier,** which took the volume for one that had been deleted already. A volume now keeps its former identifiers, and the deletion fails.
 - **After a purge of the moved volume, an undeletion brought back the bytes from before the move.** The old copy now has a name of its own.
 - Lists showed the name twice for a moment.
 
 ## A volume that has moved is not deleted
 
-A deletion by identifier counts as done if that volume is no longer in its cell. After a move that was false. The volume now remembers its former identifiers, and such a deletion looks for it by name, and then in every cell, since it may have been renamed.
-The price is that a repeated deletion lists all cells, and fails while one is silent.
+A deletion by identifier counts as done if that volume is no longer in its cell. After a move that was false. The volume now remembers its former identifiers, and its old cell remembers that it has left. [It took three tries](bugs/moved-taken-for-deleted.md).
 
 ## What remains
 

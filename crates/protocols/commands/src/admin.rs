@@ -22,7 +22,7 @@ use crate::mirrors::{
     ChangeMirror, CreateMirror, DescribeForMirror, Description, InquireAtRemote, Letter, ListMirrors,
     MirrorReport, Reply, TryRemote,
 };
-use crate::moves::{CancelMove, DrainCell, ListMoves, MoveId, Moves, StartMove};
+use crate::moves::{CancelMove, DrainCell, FindDeparture, ListMoves, MoveId, Moves, StartMove};
 use crate::names::{
     CheckNameIsUnused, DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, ListHeldNames,
     NoteOutlived, PurgeVolumes, ReleaseNames, RenameVolume, UndeleteVolume,
@@ -31,7 +31,7 @@ use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
 use crate::schedules::{ListSchedules, ScheduleReport, SetSchedule};
 use crate::seen::{Bearer, FindBearers};
-use crate::shipments::hydration::{FindOwner, Foreign, InspectForeign, Owner, StartImport};
+use crate::shipments::hydration::{FindOwner, Foreign, InspectForeign, Owner, PinBackup, StartImport};
 use crate::shipments::{
     AddTarget, BackupScheduleReport, CancelShipment, ClaimShipments, Finding, Inquire, ListBackupSchedules,
     ListShipments, ListTargets, Orders, RemoveTarget, SetBackupSchedule, ShipmentReport, StartShipment,
@@ -119,9 +119,11 @@ weir_rpc::service! {
         2451: CancelMove by Operator | Platform => Outcome<()>,
         2452: DrainCell by Operator => Outcome<()>,
         2453: ListMoves by Controller | Operator | Platform | Backup | Reader => Answer<Moves>,
+        2456: FindDeparture by Operator | Platform | TenantAdmin | Backup => Answer<Option<VolumeId>>,
         2460: InspectForeign by Operator => Outcome<Option<Foreign>>,
         2461: StartImport by Operator => Outcome<ShipmentReport>,
         2462: FindOwner by Mover => Answer<Option<Owner>>,
+        2465: PinBackup by Operator | Platform => Outcome<Option<()>>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
         446: FlattenVolume by Operator | Platform => Outcome<()>,

@@ -46,6 +46,8 @@ pub struct DeletedVolume {
     pub kept_for: Duration,
     /// The identifier that it had at first, if it has been rolled back since.
     pub first_id: Added<10, VolumeId>,
+    /// The lasting identifiers that it had before its moves.
+    pub former_ids: Added<11, Vec<VolumeId>>,
 }
 
 impl DeletedVolume {

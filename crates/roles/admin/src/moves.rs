@@ -1,9 +1,12 @@
 //! Moves volumes between cells. A command only gives the order, and the move goes on if the command dies.
 
 use weir_commands::directory::GetRoom;
-use weir_commands::moves::{CancelMove, Drain, DrainCell, ListMoves, MoveId, Moves, StartMove};
-use weir_core::CellId;
-use weir_wire::{AdminError, refusal};
+use weir_commands::moves::{
+    CancelMove, Drain, DrainCell, FindDeparture, ListMoves, MoveId, Moves, StartMove,
+};
+use weir_commands::volumes::VolumeReport;
+use weir_core::{CellId, VolumeId};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::client::STATUS_POLL_INTERVAL;
 use crate::{Client, Named, Progress, Result};
@@ -28,6 +31,35 @@ impl Client {
 
     async fn moves_here(&self) -> Result<Moves> {
         self.ask(&ListMoves { gate: self.gate_of_version_11().await? }).await
+    }
+
+    /// Returns the lasting identifier that a volume had, if it or its snapshot `id` has left its cell. Only that cell is asked.
+    pub(crate) async fn departure_of(&self, id: VolumeId) -> Result<Option<VolumeId>> {
+        if self.cells().await?.len() == 1 {
+            return Ok(None);
+        }
+        let cell = self.cell_numbered(id.cell).await?;
+        match cell.gate_of_version_11().await {
+            Err(why) if why.code == ErrorCode::NeedsUpgrade => Ok(None),
+            gate => cell.ask(&FindDeparture { gate: gate?, id }).await,
+        }
+    }
+
+    /// Finds the volume that had this lasting identifier before a move, unless it has been deleted. It had that `name` too.
+    pub(crate) async fn find_moved(&self, name: &str, former: VolumeId) -> Result<Option<VolumeReport>> {
+        let has_left = |it: &VolumeReport| it.former_ids.get().is_some_and(|all| all.contains(&former));
+        match self.describe(&name.into()).await {
+            Ok((_, now)) if has_left(&now) => Ok(Some(now)),
+            Err(why) if why.code != ErrorCode::NoSuchVolume => Err(why),
+            // It may have been renamed since.
+            _ => {
+                let cells: Result<Vec<_>> =
+                    self.of_each_cell(Client::volumes_in_cell).await?.into_iter().collect();
+                let cells =
+                    cells.map_err(|why| why.context(format_args!("cannot tell where '{name}' has moved")))?;
+                Ok(cells.into_iter().flatten().find(has_left))
+            }
+        }
     }
 
     /// It takes no clients from now until the move has ended. If it is in that cell already, any move is called off.

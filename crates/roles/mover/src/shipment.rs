@@ -2,9 +2,7 @@
 
 use std::rc::Rc;
 
-use weir_commands::shipments::{
-    Backup, Base, BucketWork, Finding, Found, Question, Selection, Setback, Target, Work,
-};
+use weir_commands::shipments::{Backup, Base, BucketWork, Finding, Found, Question, Setback, Target, Work};
 use weir_wire::{AdminError, refusal};
 
 use crate::copy::{Nowhere, Progress, copy};
@@ -85,7 +83,20 @@ async fn back_up(
 
 pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result<Found, AdminError> {
     match question {
-        Question::Bucket(target, selection) => look_into(mover, target, selection).await.map(Found::Bucket),
+        Question::Bucket(target, selection) => {
+            let look = async |vault: &Vault| match selection {
+                Some(selection) => vault.find(selection).await,
+                None => vault.prepare().await.map(|()| Finding::default()),
+            };
+            ask_bucket(&mover, &target, look).await.map(Found::Bucket)
+        }
+        Question::Pin(target, backup, id) => {
+            let pin = async |vault: &Vault| {
+                vault.check_label().await?;
+                Reader::pin(vault, &backup, id).await.map(|_| Found::Pinned)
+            };
+            ask_bucket(&mover, &target, pin).await
+        }
         Question::Volumes(remote, call) => {
             remotes::describe(&mover.host, &mover.remotes, &remote, &call).await.map(Found::Volumes)
         }
@@ -103,19 +114,12 @@ pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result
     }
 }
 
-async fn look_into(
-    mover: Rc<Mover>,
-    target: Target,
-    selection: Option<Selection>,
-) -> std::result::Result<Finding, AdminError> {
-    let look = async {
-        let vault = Vault::at(&mover, &target)?;
-        match selection {
-            Some(selection) => vault.find(selection).await,
-            None => vault.prepare().await.map(|()| Finding::default()),
-        }
-    };
-    look.await.map_err(|setback| match setback {
+async fn ask_bucket<T>(
+    mover: &Mover,
+    target: &Target,
+    ask: impl AsyncFnOnce(&Vault) -> Result<T>,
+) -> std::result::Result<T, AdminError> {
+    async { ask(&Vault::at(mover, target)?).await }.await.map_err(|setback| match setback {
         Setback::Passing(why) => {
             refusal!(BucketUnavailable, "mover {} cannot use {}: {why}", mover.config.name, target.address)
         }

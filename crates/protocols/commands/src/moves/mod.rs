@@ -39,6 +39,13 @@ pub struct DrainCell {
     pub is_on: bool,
 }
 
+/// Asks whether a volume or a snapshot has left the cell by a move. The reply is the lasting identifier that its volume had here.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FindDeparture {
+    pub gate: Gate<11>,
+    pub id: VolumeId,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListMoves {
     pub gate: Gate<11>,
@@ -121,4 +128,9 @@ pub struct TakeStep {
     pub manifest: Vec<u8>,
     /// Why a volume is opened again.
     pub reason: Option<AdminError>,
+}
+
+/// The copy that a volume leaves behind is kept as a deleted volume whose name ends with this. `id` is the copy's.
+pub fn suffix_of_old_copy(id: VolumeId) -> String {
+    format!(".moved-{id}")
 }

@@ -47,6 +47,15 @@ pub fn pinned_by(name: &str) -> Option<&str> {
     name.rsplit_once(PIN).filter(|(_, id)| id.parse::<ShipmentId>().is_ok()).map(|(backup, _)| backup)
 }
 
+/// Has a mover make the [pin](pin_of) of an instant restore, in the way of an [`Inquire`](crate::shipments::Inquire). The cell
+/// creates no volume for the restore before this has succeeded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PinBackup {
+    pub gate: Gate<11>,
+    pub number: u64,
+    pub id: ShipmentId,
+}
+
 /// A disk outside Weir, as a mover has first found it. Anything else under that URL is not it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Foreign {

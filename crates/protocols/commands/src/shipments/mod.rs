@@ -138,7 +138,7 @@ pub enum Order {
     Restore {
         backup: Backup,
         volume: String,
-        /// The volume takes clients meanwhile.
+        /// The volume takes clients meanwhile, so the backup must be [pinned](hydration::PinBackup) before its creation.
         is_instant: bool,
     },
     Verify(Backup),
@@ -322,6 +322,8 @@ pub enum Question {
     Letter(Vec<Remote>, CellId, Letter),
     /// The URL of a disk that is to be imported.
     Foreign(String),
+    /// It pins the backup for that instant restore, and finds whether it was in time.
+    Pin(Target, Backup, ShipmentId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -331,6 +333,7 @@ pub enum Found {
     /// It has the name of the remote.
     Reply(String, Reply),
     Foreign(Foreign),
+    Pinned,
 }
 
 /// A mover's only call for work. It renews its leases, says how far it is, and is held for a moment unless there is news.

@@ -9,12 +9,13 @@ pub use imports::Import;
 pub use schedules::BackupSchedule;
 use serde::Serialize;
 pub use shipments::{Shipment, State};
+use weir_commands::shipments::hydration::PinBackup;
 use weir_commands::shipments::{
     self as calls, Finding, Inquire, Order, Selection, ShipmentId, StartShipment,
 };
 use weir_commands::volumes::CreateVolumes;
 use weir_core::{CellId, Policy};
-use weir_wire::refusal;
+use weir_wire::{AdminError, refusal};
 
 use crate::{Client, Named, RequestId, Result};
 
@@ -176,7 +177,15 @@ impl Client {
             flash: Default::default(),
         };
         let order = Order::Restore { backup, volume, is_instant };
-        self.create_for_shipment(creation, async |cell| cell.start_shipment(id, &target, order).await).await
+        let start = async |cell: &Client| {
+            let shipment = cell.start_shipment(id, &target, order).await?;
+            if is_instant {
+                let (gate, number) = (cell.gate_of_version_11().await?, self.host().random());
+                cell.until_found(&PinBackup { gate, number, id }).await?;
+            }
+            Ok(shipment)
+        };
+        self.create_for_shipment(creation, start).await
     }
 
     /// The number of the `creation`'s request is the identifier of the shipment that `start` begins.
@@ -203,7 +212,16 @@ impl Client {
                 let _unless_it_ends_by_itself = cell.cancel_here(id).await;
                 Err(why)
             }
-            created => created.map(|()| shipment),
+            Err(why) => Err(why),
+            // A cell that has forgotten the shipment meanwhile has made an ordinary, empty volume.
+            Ok(()) => cell.shipment_here(id).await.map_err(AdminError::in_part)?.ok_or_else(|| {
+                let name = &creation.names[0];
+                refusal!(
+                    NoSuchShipment,
+                    "the cell has forgotten the shipment, so volume '{name}' is empty: delete it"
+                )
+                .in_part()
+            }),
         }
     }
 

@@ -103,9 +103,20 @@ impl Client {
         }
         let Some(id) = snapshot.id else { return Ok(()) };
         let listed = self.cell_numbered(id.cell).await?.snapshots_in_cell(Vec::new()).await?;
-        match listed.iter().any(|it| it.info.id == id) {
-            true => Err(no_longer_the_same(&snapshot.name)),
-            false => Ok(()),
+        if listed.iter().any(|it| it.info.id == id) {
+            return Err(no_longer_the_same(&snapshot.name));
+        }
+        // One that has moved is gone from its cell too.
+        let Some(former) = self.departure_of(id).await? else { return Ok(()) };
+        let (volume, own_name) = snapshot.name.split_once('@').unwrap_or_default();
+        let Some(moved) = self.find_moved(volume, former).await? else { return Ok(()) };
+        let name = format!("{}@{own_name}", moved.info.name);
+        match self.snapshot(&(&name).into(), 0).await {
+            Err(why) if why.code == NoSuchSnapshot => Ok(()),
+            Err(why) if why.code != NoSuchVolume => Err(why),
+            _ => {
+                Err(no_longer_the_same(&snapshot.name).context(format_args!("it has moved, and is '{name}'")))
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use weir_commands::guarded::{RemoveFromCell, RemoveVolumes, Revisions};
 use weir_commands::names::{DeleteAndPurge, PurgeVolumes};
 use weir_commands::seen::no_longer_the_same;
-use weir_commands::volumes::{DeleteVolumes, VolumeReport};
+use weir_commands::volumes::DeleteVolumes;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, ErrorCode, refusal};
@@ -42,6 +42,8 @@ pub struct Deletion<'a> {
     sighting: Sighting<'a>,
     cells: Vec<(&'a Client, Vec<String>)>,
     to_purge: Vec<Identifier>,
+    /// The identifiers that those had before their moves.
+    former_ids: Vec<VolumeId>,
     with_snapshots: bool,
 }
 
@@ -108,16 +110,19 @@ impl Client {
             return Err(refusal!(InvalidRequest, "a deletion that gives revisions takes one volume"));
         }
         let (mut remaining, mut cells, mut to_purge) = (Vec::new(), Vec::new(), Vec::new());
+        let mut former_ids = Vec::new();
         for volume in &request.volumes {
-            let Some(id) = self.if_deleted_already(volume).await? else {
+            let Some(id) = self.if_deleted_already(volume, request.purge).await? else {
                 remaining.push(volume.clone());
                 continue;
             };
             let cell = self.cell_numbered(id.cell).await?;
             cells.push((cell, vec![volume.name.clone()]));
             if request.purge {
-                let kept = cell.deleted_in_cell().await?.into_iter().filter(|kept| kept.lasting_id() == id);
-                to_purge.extend(kept.map(|kept| Identifier { now: kept.info.id, lasting: id }));
+                for kept in cell.deleted_in_cell().await?.into_iter().filter(|kept| kept.lasting_id() == id) {
+                    to_purge.push(Identifier { now: kept.info.id, lasting: id });
+                    former_ids.extend(kept.former_ids.get().into_iter().flatten());
+                }
             }
         }
         let (sighting, names) = (Sighting::in_cluster(self, &remaining).await, names_of(&remaining));
@@ -128,14 +133,37 @@ impl Client {
         if request.purge {
             let ids =
                 sighting.ids().map_err(|why| why.context("--purge needs the volumes' cells to answer"))?;
+            if self.cells().await?.len() > 1 {
+                for (name, id) in names.iter().zip(&ids) {
+                    match self.describe(&Named::with_id(name, id.lasting)).await {
+                        Ok((_, it)) => former_ids.extend(it.former_ids.get().into_iter().flatten()),
+                        // The deletion finds out what has become of it.
+                        Err(why)
+                            if matches!(
+                                why.code,
+                                ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged | ErrorCode::Busy
+                            ) => {}
+                        Err(why) => return Err(why),
+                    }
+                }
+            }
             to_purge.extend(ids);
         }
         cells.extend(self.by_cell(&names).await?);
-        Ok(Deletion { client: self, request, names, sighting, cells, to_purge, with_snapshots: false })
+        Ok(Deletion {
+            client: self,
+            request,
+            names,
+            sighting,
+            cells,
+            to_purge,
+            former_ids,
+            with_snapshots: false,
+        })
     }
 
     /// Returns the volume's identifier if it has one, and has been deleted.
-    async fn if_deleted_already(&self, volume: &Named) -> Result<Option<VolumeId>> {
+    async fn if_deleted_already(&self, volume: &Named, purge: bool) -> Result<Option<VolumeId>> {
         let Some(id) = volume.id else { return Ok(None) };
         match self.describe(volume).await {
             Ok(_) => return Ok(None),
@@ -144,7 +172,7 @@ impl Client {
         }
         let (listed, name) = (self.cell_numbered(id.cell).await?.volumes_in_cell().await?, &volume.name);
         match listed.iter().find(|it| [it.lasting_id(), it.info.id].contains(&id)) {
-            None => self.check_has_not_moved(name, id).await.map(|()| Some(id)),
+            None => self.check_has_not_moved(name, id, purge).await.map(|()| Some(id)),
             // The directory gives a name up before the cell hears why.
             Some(it) if it.lasting_id() == id && it.info.name == *name => {
                 Err(refusal!(Busy, "volume '{name}' is being deleted or renamed").volume(name))
@@ -153,29 +181,22 @@ impl Client {
         }
     }
 
-    /// A volume that has moved is gone from its cell too, and has another identifier.
-    async fn check_has_not_moved(&self, name: &str, id: VolumeId) -> Result<()> {
-        if self.cells().await?.len() == 1 {
-            return Ok(());
+    /// A volume that has moved is gone from its cell too, and has another identifier. A `purge` also fails if that is only kept.
+    async fn check_has_not_moved(&self, name: &str, id: VolumeId, purge: bool) -> Result<()> {
+        let Some(former) = self.departure_of(id).await? else { return Ok(()) };
+        let mut moved = self.find_moved(name, former).await?.map(|it| ("is", it.lasting_id(), it.info));
+        if moved.is_none() && purge {
+            let cells: Result<Vec<_>> =
+                self.of_each_cell(Client::deleted_in_cell).await?.into_iter().collect();
+            let mut kept = cells?.into_iter().flatten();
+            let kept = kept.find(|it| it.former_ids.get().is_some_and(|all| all.contains(&former)));
+            moved = kept.map(|it| ("is kept as the deleted volume", it.lasting_id(), it.info));
         }
-        let has_left = |it: &VolumeReport| it.former_ids.get().is_some_and(|all| all.contains(&id));
-        let moved = match self.describe(&name.into()).await {
-            Ok((_, now)) if has_left(&now) => Some(now),
-            Err(why) if why.code != ErrorCode::NoSuchVolume => return Err(why),
-            // It may have been renamed since.
-            _ => {
-                let cells: Result<Vec<_>> =
-                    self.of_each_cell(Client::volumes_in_cell).await?.into_iter().collect();
-                let cells = cells
-                    .map_err(|why| why.context(format_args!("cannot tell whether '{name}' has moved")))?;
-                cells.into_iter().flatten().find(has_left)
-            }
-        };
-        moved.map_or(Ok(()), |now| {
-            let (cell, id, new_name) = (now.info.id.cell, now.lasting_id(), &now.info.name);
+        moved.map_or(Ok(()), |(is, id, now)| {
+            let (cell, new_name) = (now.id.cell, now.name);
             Err(refusal!(
                 VolumeChanged,
-                "volume '{name}' has moved to cell {cell}, and is '{new_name}' ({id}) now"
+                "volume '{name}' has moved to cell {cell}, and {is} '{new_name}' ({id}) now"
             )
             .volume(name))
         })
@@ -206,6 +227,7 @@ impl Deletion<'_> {
                 .map_err(AdminError::in_part)?,
             false => self.check_none_is_left_to_purge().await?,
         }
+        self.client.purge_old_copies(&self.former_ids).await?;
         let kept_for = if self.request.purge { None } else { self.kept_for().await };
         Ok(Deleted { deleted: names_of(&self.request.volumes), kept_for_seconds: kept_for.unwrap_or(0) })
     }
@@ -274,7 +296,7 @@ impl Deletion<'_> {
             && self.client.are_deleted(ids.iter().map(|id| id.lasting).collect()).await == Ok(true)
         {
             for (name, id) in self.names.iter().zip(ids) {
-                self.client.check_has_not_moved(name, id.lasting).await?;
+                self.client.check_has_not_moved(name, id.lasting, purge).await?;
             }
             return Ok(());
         }

@@ -1,6 +1,9 @@
 //! Lists the deleted volumes that are still kept, brings them back, and purges them.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
+use weir_commands::moves::suffix_of_old_copy;
 use weir_commands::names::{DeletedVolume, PurgeVolumes, UndeleteVolume};
 use weir_core::{CellId, VolumeId};
 use weir_wire::refusal;
@@ -24,11 +27,16 @@ pub struct Kept {
     pub kept_for_seconds: u64,
     #[serde(skip)]
     has_reservation: bool,
+    #[serde(skip)]
+    former_ids: Vec<VolumeId>,
 }
 
 impl From<DeletedVolume> for Kept {
-    fn from(DeletedVolume { info, stored_bytes, raw_bytes, kept_for, .. }: DeletedVolume) -> Self {
+    fn from(
+        DeletedVolume { info, stored_bytes, raw_bytes, kept_for, former_ids, .. }: DeletedVolume,
+    ) -> Self {
         Self {
+            former_ids: former_ids.get().cloned().unwrap_or_default(),
             has_reservation: info.reserved_bytes.get().is_some(),
             name: info.name,
             id: info.id,
@@ -119,10 +127,30 @@ impl Client {
     /// Frees the space of volumes that [`Self::list_deleted`] has listed. Those that have gone since are skipped.
     pub async fn purge_volumes(&self, volumes: &[Kept]) -> Result<Purged> {
         self.purge_by_id(volumes.iter().map(|volume| volume.id).collect()).await?;
+        self.purge_old_copies(&Vec::from_iter(volumes.iter().flat_map(|it| &it.former_ids).copied())).await?;
         Ok(Purged {
             purged: volumes.iter().map(|volume| volume.name.clone()).collect(),
             raw_bytes: volumes.iter().map(|volume| volume.raw_bytes).sum(),
         })
+    }
+
+    /// Purges what a volume that has just been purged had left in other cells, when it moved away under these identifiers.
+    pub(super) async fn purge_old_copies(&self, former_ids: &[VolumeId]) -> Result<()> {
+        for number in BTreeSet::from_iter(former_ids.iter().map(|id| id.cell)) {
+            let purge = async {
+                let mut kept = self.cell_numbered(number).await?.deleted_in_cell().await?;
+                kept.retain(|it| {
+                    former_ids.contains(&it.lasting_id())
+                        && it.info.name.ends_with(&suffix_of_old_copy(it.info.id))
+                });
+                self.purge_by_id(kept.iter().map(|it| it.info.id).collect()).await
+            };
+            let left = format!(
+                "the volume is purged, but cell {number} may keep its copy from before a move: see `weir volume list --deleted`"
+            );
+            purge.await.map_err(|why| why.context(left).in_part())?;
+        }
+        Ok(())
     }
 
     pub(super) async fn purge_by_id(&self, mut volumes: Vec<VolumeId>) -> Result<()> {

@@ -172,6 +172,7 @@ impl Trash {
         let first_id = volume.record.first_id.get().map(|&id| Added::always(id));
         Some(DeletedVolume {
             first_id: first_id.unwrap_or_default(),
+            former_ids: volume.record.former_ids.clone(),
             info: volume.record.info.clone(),
             stored_bytes: volume.record.stored_bytes,
             raw_bytes: volume.kept.raw_bytes,

@@ -61,6 +61,8 @@ pub enum Key {
     Remote(u64),
     Mirror(MirrorId),
     Move(MoveId),
+    /// The volume that had this lasting identifier has moved to another cell.
+    Departure(VolumeId),
 }
 
 impl Key {
@@ -82,6 +84,7 @@ impl Key {
                 | Key::Remote(_)
                 | Key::Mirror(_)
                 | Key::Move(_)
+                | Key::Departure(_)
         ) {
             11
         } else {
@@ -124,6 +127,7 @@ impl Key {
             ("backups", number) => Key::BackupSchedule(number.parse().ok()?),
             ("remote", number) => Key::Remote(number.parse().ok()?),
             ("move", id) => Key::Move(MoveId(id.parse().ok()?)),
+            ("left", id) => Key::Departure(volume(id)?),
             ("mirror", id) => Key::Mirror(MirrorId(id.parse().ok()?)),
             ("v", id) => Key::Volume(volume(id)?),
             ("t", id) => Key::Version(volume(id)?),
@@ -175,6 +179,7 @@ impl fmt::Display for Key {
             Key::BackupSchedule(number) => write!(f, "backups/{number}"),
             Key::Remote(number) => write!(f, "remote/{number}"),
             Key::Move(id) => write!(f, "move/{}", id.0),
+            Key::Departure(id) => write!(f, "left/{id}"),
             Key::Mirror(id) => write!(f, "mirror/{}", id.0),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),

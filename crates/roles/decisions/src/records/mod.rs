@@ -32,7 +32,7 @@ pub use key::{Key, check_readable_at};
 pub use keys::KeyRecord;
 pub use locked::Locked;
 pub use mirrors::{Member, MirrorRecord, Moment, Point, RemoteRecord, Round, RoundCopies};
-pub use moves::{Carried, Manifest, MoveRecord};
+pub use moves::{Carried, DepartureRecord, Manifest, MoveRecord};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
@@ -503,6 +503,7 @@ impl Records {
             Key::BackupSchedule(number) => set(&mut self.shipping.schedules, number, decode(key, value)?),
             Key::Remote(number) => set(&mut self.shipping.remotes, number, decode(key, value)?),
             Key::Move(id) => set(&mut self.shipping.moves, id, decode(key, value)?),
+            Key::Departure(id) => set(&mut self.shipping.departures, id, decode(key, value)?),
             Key::Mirror(id) => set(&mut self.shipping.mirrors, id, decode(key, value)?),
             Key::Inconsistent(id) => match decode(key, value)? {
                 Some(()) => _ = self.inconsistent.insert(id),

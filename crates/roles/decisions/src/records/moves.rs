@@ -27,6 +27,14 @@ pub struct MoveRecord {
     pub failure: Option<AdminError>,
 }
 
+/// It stays for good, since a deletion by one of these identifiers must not take the volume for one that is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepartureRecord {
+    pub gate: Gate<11>,
+    /// Those of its last head and of its snapshots.
+    pub ids: Vec<VolumeId>,
+}
+
 /// All that the receiving cell needs to know. None of it changes while the volume is leaving.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {

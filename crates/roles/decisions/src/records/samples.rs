@@ -46,7 +46,8 @@ fn formats_match_their_samples() {
             inconsistent: _,
             wrong_parity,
             disputes,
-            shipping: super::ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves },
+            shipping:
+                super::ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves, departures },
         } = Records::default();
         one(samples, "cell", cell);
         one(samples, "jury", rollback_quorum);
@@ -73,6 +74,7 @@ fn formats_match_their_samples() {
         table(samples, "remote/1", remotes);
         table(samples, "mirror/1", mirrors);
         table(samples, "move/1", moves);
+        table(samples, "left/1.2", departures);
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);
         table(samples, "x/1.2.3", extents);

@@ -16,7 +16,7 @@ use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
-use super::{Locked, MirrorRecord, MoveRecord, RemoteRecord, VolumeRecord};
+use super::{DepartureRecord, Locked, MirrorRecord, MoveRecord, RemoteRecord, VolumeRecord};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShippingRecords {
@@ -26,6 +26,7 @@ pub struct ShippingRecords {
     pub remotes: BTreeMap<u64, RemoteRecord>,
     pub mirrors: BTreeMap<MirrorId, MirrorRecord>,
     pub moves: BTreeMap<MoveId, MoveRecord>,
+    pub departures: BTreeMap<VolumeId, DepartureRecord>,
 }
 
 /// The mark of a volume that takes no client but a mover, and no snapshot, rollback or growth but the leader's own.
@@ -129,6 +130,8 @@ pub enum Job {
 pub struct HydrationJob {
     pub source: Source,
     pub volume: String,
+    /// No deletion can take its backup's packs any more.
+    pub is_pinned: bool,
     /// This is there once the volume has been created.
     pub id: Option<VolumeId>,
     /// The call by which a loss of the volume's writes was last accepted, before the cursor left the start.

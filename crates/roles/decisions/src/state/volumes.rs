@@ -43,6 +43,7 @@ impl ControllerState {
             return Ok(());
         }
         self.cell.check_store(self.cx.now)?;
+        self.check_can_create_for(request)?;
         if stays_uncompressed.get().is_some() || flash.get().is_some() {
             Gate::<11>::open(self.cell.cluster_version())?;
         }

@@ -54,14 +54,7 @@ pub async fn hydrate(mover: &Mover, pace: &Pace, progress: &Progress, work: Hydr
             (hydration::Source::Backup(backup), Some(target)) => {
                 let vault = Vault::at(mover, target)?;
                 vault.check_label().await?;
-                run(
-                    mover,
-                    pace,
-                    progress,
-                    &work,
-                    Reader::pinning(&vault, backup, hydration::pin_of(work.id, backup)).await?,
-                )
-                .await
+                run(mover, pace, progress, &work, Reader::pinned(&vault, backup, work.id).await?).await
             }
             (hydration::Source::Backup(_), None) => Err(Setback::Passing("its target is gone".into())),
             (hydration::Source::Foreign(it), _) => {

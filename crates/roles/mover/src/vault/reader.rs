@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use weir_commands::shipments::{Backup, Place, Setback};
+use weir_commands::shipments::hydration::pin_of;
+use weir_commands::shipments::{Backup, Setback, ShipmentId};
 use weir_wire::refusal;
 
 use super::{PINS, TABLES, Table, Vault, damaged, missing, path_of, unless_damaged};
@@ -28,20 +29,21 @@ impl<'a> Reader<'a> {
         is_whole.then_some(Self { vault, backup, table }).ok_or_else(|| damaged(&path))
     }
 
-    /// Once it has made that pin, it can read the backup even after its deletion.
-    pub async fn pinning(
-        vault: &'a Vault,
-        backup: &'a Backup,
-        (name, place): (String, Place),
-    ) -> Result<Self> {
-        let path = path_of(place, PINS);
-        let pinned = unless_damaged(vault.get::<Table>(&path).await)?.flatten();
-        if let Some(table) = pinned.filter(|it| it.identity == backup.place.identity) {
-            return Ok(Self { vault, backup, table });
+    /// Keeps the backup's packs for that instant restore. Only a success shows that the pin was in time.
+    pub async fn pin(vault: &'a Vault, backup: &'a Backup, id: ShipmentId) -> Result<Self> {
+        let (reader, (name, place)) = (Self::open(vault, backup).await?, pin_of(id, backup));
+        vault.create(&path_of(place, PINS), &Table { backup: name, ..reader.table.clone() }).await?;
+        // A deletion that comes after this look sees the pin.
+        check_is_there(vault, backup).await.map(|()| reader)
+    }
+
+    /// Reads a backup that has been [pinned](Self::pin), even after its deletion.
+    pub async fn pinned(vault: &'a Vault, backup: &'a Backup, id: ShipmentId) -> Result<Self> {
+        let pin = unless_damaged(vault.get::<Table>(&path_of(pin_of(id, backup).1, PINS)).await)?.flatten();
+        match pin.filter(|it| it.identity == backup.place.identity) {
+            Some(table) => Ok(Self { vault, backup, table }),
+            None => Self::pin(vault, backup, id).await,
         }
-        let reader = Self::open(vault, backup).await?;
-        vault.create(&path, &Table { backup: name, ..reader.table.clone() }).await?;
-        Ok(reader)
     }
 }
 

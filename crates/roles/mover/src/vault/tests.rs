@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use weir_commands::holds::SnapshotIdentity;
-use weir_commands::shipments::{Backup, BackupKey, Place, Selection};
+use weir_commands::shipments::{Backup, BackupKey, Place, Selection, ShipmentId};
 use weir_core::Policy;
 use weir_core::compat::VERSION;
 use weir_world::{SimBucket, World};
@@ -122,4 +122,25 @@ fn a_mover_that_is_paused_for_a_year_brings_no_deleted_backup_back() {
     world.block_on(vault.conclude(&first)).unwrap_err();
     let mut left = bucket.objects().into_keys();
     assert_eq!(left.find(|it| it.starts_with("backups/") || it.contains("/tables/")), None);
+}
+
+#[test]
+fn a_pin_that_is_paused_anywhere_during_a_deletion_keeps_every_pack_or_fails() {
+    let race = |step: u32| {
+        let world = World::new(step.into());
+        let vault = Vault::new(&world.host(), Rc::new(SimBucket::new(&world.host())), KEY);
+        let (backup, id) = (backup(2), ShipmentId(7));
+        world.block_on(write(&vault));
+        let mut pin = std::pin::pin!(Reader::pin(&vault, &backup, id));
+        let early = world.try_block_on(std::time::Duration::from_millis(step.into()), &mut pin);
+        world.block_on(vault.delete(&backup.name, Some(backup.place))).unwrap();
+        let is_pinned = early.unwrap_or_else(|| world.block_on(pin)).is_ok();
+        if is_pinned {
+            let reader = world.block_on(Reader::pinned(&vault, &backup, id)).unwrap();
+            assert_eq!(world.block_on(reader.read(0, &Blocks::ALL)).unwrap().len(), 71, "step {step}");
+        }
+        is_pinned
+    };
+    let outcomes = Vec::from_iter((0..100).map(race));
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }

@@ -224,6 +224,8 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }),
         AdminCall::InspectForeign(it, to) => dispatcher
             .answer_query(to, |leader| inquire(leader, it.number, move |state| state.inspect_foreign(&it))),
+        AdminCall::PinBackup(it, to) => dispatcher
+            .answer_query(to, |leader| inquire(leader, it.number, move |state| state.pin_backup(it))),
         AdminCall::StartImport(call, to) => answer(dispatcher, to, |state| state.start_import(call)),
         AdminCall::FindOwner(call, to) => {
             query_as(Output::Route, dispatcher, to, |state| state.find_owner(call))
@@ -241,6 +243,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::StartMove(call, to) => dispatcher.answer(to, |leader| start_move(leader, call)),
         AdminCall::CancelMove(call, to) => answer(dispatcher, to, |state| state.cancel_move(call)),
         AdminCall::DrainCell(call, to) => answer(dispatcher, to, |state| state.drain_cell(call)),
+        AdminCall::FindDeparture(call, to) => look_up(dispatcher, to, |state| state.find_departure(call.id)),
         AdminCall::ListMoves(_, to) => list(dispatcher, to, |state| state.list_moves()),
         AdminCall::AskToRead(call, to) => {
             query_as(Output::Route, dispatcher, to, |state| state.ask_to_read(call))

@@ -1,12 +1,13 @@
 //! Volumes that take clients while a mover supplies the blocks of their source. One hydrates from the step that creates it.
 //!
-//! Whatever a mover supplies, and however late, changes nothing that a client sees. So nothing is fenced here. The one step that
-//! matters is the last, from which on holes are zeros.
+//! Whatever a mover supplies, and however late, changes nothing that a client sees. So nothing is fenced here. Two steps matter:
+//! the creation, before which a backup must be pinned, and the last, from which on holes are zeros.
 
 use std::time::Duration;
 
 use weir_commands::shipments::hydration::{
-    FindOwner, Foreign, HydrationWork, InspectForeign, Location, Owner, Source, StartImport, pin_of,
+    FindOwner, Foreign, HydrationWork, InspectForeign, Location, Owner, PinBackup, Source, StartImport,
+    pin_of,
 };
 use weir_commands::shipments::{Found, Question, ShipmentId, ShipmentReport};
 use weir_core::compat::Added;
@@ -30,6 +31,34 @@ impl ControllerState {
         match self.ask_mover(call.number, Question::Foreign(call.url.clone()))? {
             Some(Found::Foreign(it)) => Ok(Some(it)),
             _ => Ok(None),
+        }
+    }
+
+    /// Returns `None` until a mover has answered. A restore whose backup cannot be pinned ends.
+    pub fn pin_backup(&mut self, PinBackup { number, id, .. }: PinBackup) -> Result<Option<()>, AdminError> {
+        self.gate_of_shipping()?;
+        let unknown = || refusal!(NoSuchShipment, "there is no instant restore {id}");
+        let record = self.shipping.records.get(&id).ok_or_else(unknown)?;
+        let Some(job @ HydrationJob { source: Source::Backup(backup), .. }) = record.hydration_job() else {
+            return Err(unknown());
+        };
+        record.end.clone().transpose()?;
+        if job.is_pinned {
+            return Ok(Some(()));
+        }
+        let question = Question::Pin(self.shipping.target(&record.target)?.clone(), backup.clone(), id);
+        let pinned = Job::Hydrate(Box::new(HydrationJob { is_pinned: true, ..job.clone() }));
+        match self.ask_mover(number, question) {
+            Ok(Some(Found::Pinned)) => {
+                self.shipping.record_mut(id).job = pinned;
+                self.save_shipment(id);
+                Ok(Some(()))
+            }
+            Err(why) if !why.class.is_worth_retrying() => {
+                self.end_shipment(id, Err(why.clone()));
+                Err(why)
+            }
+            unanswered => unanswered.map(|_| None),
         }
     }
 
@@ -59,15 +88,35 @@ impl ControllerState {
         if self.hydrations().count() >= MAX_HYDRATIONS {
             return Err(refusal!(LimitReached, "{MAX_HYDRATIONS} volumes of the cell are hydrating already"));
         }
-        Ok(Job::Hydrate(Box::new(HydrationJob { source, volume, id: None, accepted_loss: None })))
+        Ok(Job::Hydrate(Box::new(HydrationJob {
+            source,
+            volume,
+            is_pinned: false,
+            id: None,
+            accepted_loss: None,
+        })))
     }
 
-    /// Marks a new volume if a hydration has asked for it, even one that has been given up.
+    /// A guest can write to a new volume at once, so none is made for a hydration that might never get its source.
+    pub(in crate::state) fn check_can_create_for(&self, request: u64) -> Result<(), AdminError> {
+        let Some(record) = self.shipping.records.get(&ShipmentId(request)) else { return Ok(()) };
+        let Some(job) = record.hydration_job() else { return Ok(()) };
+        let why = match &job.source {
+            _ if record.end.is_some() => "its shipment has ended",
+            _ if job.id.is_some() => "its shipment has had a volume already",
+            Source::Backup(_) if !job.is_pinned => "its backup has not been pinned",
+            _ => return Ok(()),
+        };
+        Err(refusal!(VolumeChanged, "volume '{}' is not created, since {why}", job.volume)
+            .volume(&job.volume))
+    }
+
+    /// Marks a new volume if a hydration has asked for it.
     pub(super) fn note_hydrating_volume(&mut self, volume: &mut VolumeRecord) {
         let shipment = ShipmentId(volume.request);
         let Some(record) = self.shipping.records.get_mut(&shipment) else { return };
         let Job::Hydrate(job) = &mut record.job else { return };
-        let is_given_up = *job.id.get_or_insert(volume.info.id) != volume.info.id || record.end.is_some();
+        let is_given_up = *job.id.get_or_insert(volume.info.id) != volume.info.id;
         let source_bytes = job.source.size_bytes().min(volume.info.size_bytes);
         volume.info.hydration = Added::new(record.gate, Hydration { source_bytes, is_given_up });
         self.save_shipment(shipment);
@@ -144,14 +193,14 @@ impl ControllerState {
 
     pub(super) fn end_hydration(&mut self, id: ShipmentId, is_whole: bool) {
         let record = &self.shipping.records[&id];
-        let Some(&HydrationJob { id: Some(volume), ref source, .. }) = record.hydration_job() else { return };
+        let Some(&HydrationJob { id: volume, ref source, .. }) = record.hydration_job() else { return };
         if let Source::Backup(backup) = source {
             let (gate, target, (name, place)) = (record.gate, record.target.clone(), pin_of(id, backup));
             self.delete_backup(gate, &target, name, place);
         }
-        if self.volumes.get(volume).is_none_or(|it| it.record.info.hydration.get().is_none()) {
-            return;
-        }
+        let is_hydrating =
+            |&id: &_| self.volumes.get(id).is_some_and(|it| it.record.info.hydration.get().is_some());
+        let Some(volume) = volume.filter(is_hydrating) else { return };
         self.volumes.revise(&mut self.cx, &mut self.sessions, volume, |info| {
             let given_up = info.hydration.map(|it| Hydration { is_given_up: true, ..it });
             info.hydration = if is_whole { Added::default() } else { given_up };

@@ -91,7 +91,7 @@ fn time_in_name(unix_seconds: u64) -> String {
 
 impl Shipping {
     pub fn new(
-        ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves }: ShippingRecords,
+        ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves, departures }: ShippingRecords,
         keys: &Keys,
     ) -> Self {
         let remotes = remotes.iter().map(|(&number, it)| unlock(keys, number, &it.remote));
@@ -100,7 +100,7 @@ impl Shipping {
             remotes: remotes.map(|it| (it.1.name.clone(), it)).collect(),
             targets: targets.map(|it| (it.1.name.clone(), it)).collect(),
             mirrors: mirrors::Mirrors::new(mirrors),
-            moves: moves::Moving::new(moves),
+            moves: moves::Moving::new(moves, departures),
             schedules: schedules
                 .into_iter()
                 .map(|(key, it)| ((it.volume, it.target.clone()), (key, it)))

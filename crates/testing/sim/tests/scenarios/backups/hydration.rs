@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use bytes::Bytes;
+use futures::future::maybe_done;
 use weir_admin::backups::{Restore, Shipment};
 use weir_core::CellId;
 use weir_nbd::{ClientError, Errno};
@@ -138,7 +139,17 @@ fn any_harm_to_any_object_gives_errors_and_never_zeros_until_it_is_mended() {
             [Some(flipped(0)), Some(flipped(object.len() - 1)), None, Some(object.slice(..40)), foreign];
         for (kind, harm) in harms.into_iter().enumerate() {
             cluster.bucket.tamper(path, harm);
-            let (disk, shipment) = restore(&site, &source, &backup, &format!("damaged-{nth}-{kind}"));
+            let name = format!("damaged-{nth}-{kind}");
+            // Without its table a backup cannot be pinned, so no guest gets a volume.
+            if path.contains("/tables/") {
+                let refusal = cluster.wait("a start", site.restore_instantly(&backup, &name)).unwrap_err();
+                assert_eq!(refusal.code, ErrorCode::BackupDamaged);
+                assert!(cluster.wait("a report", site.client.volume(&(&name).into())).is_err());
+                cluster.bucket.tamper(path, Some(object.clone()));
+                await_whole(&site, &restore(&site, &source, &backup, &name).0);
+                continue;
+            }
+            let (disk, shipment) = restore(&site, &source, &backup, &name);
             assert_eq!(end_of(&site, &shipment), Err(ErrorCode::BackupDamaged), "{path}");
             assert!(cluster.status().warns(WarningCode::HydrationHeldUp));
             let stored = source.contents.borrow().stored();
@@ -215,6 +226,64 @@ fn a_backup_that_another_cell_deletes_keeps_its_packs_until_the_volume_is_whole(
     cluster.wait_until("the packs to go", || {
         ["/packs/", "/pins/"].iter().all(|it| paths_with(&site, it).is_empty())
     });
+}
+
+#[test]
+fn a_restore_that_meets_another_cell_s_deletion_leaves_a_whole_volume_or_none() {
+    let site = Site::new(0, Shape { cells: 2, movers: 2, ..Shape::roomy(8) });
+    let (Site { cluster, client }, source) =
+        (&site, site.create_in(Some(CellId(0)), "disk", 40 * MIB, false));
+    [0, 33 * MIB].into_iter().for_each(|at| write(&site, &source, at, 8192));
+    let race = |step: u32| {
+        let (made, name) = (back_up(&site, &source), format!("new-{step}"));
+        cluster.process(Mover(1)).crash();
+        let restore =
+            Restore { is_instant: true, cell: Some(CellId(1)), ..Site::restoring(&made.name, &name) };
+        let mut start =
+            pin!(maybe_done(site.surely(async |it| client.restore_backup(it, restore.clone()).await)));
+        let meanwhile = futures::future::join(&mut start, client.host().sleep(SECOND));
+        cluster.world.try_block_on(step * 7 * MILLISECOND, meanwhile);
+        cluster.process(Mover(0)).crash();
+        cluster.restart(Mover(1));
+        cluster.wait("a deletion", futures::future::join(&mut start, site.delete(&made)));
+        cluster.heal();
+        let outcome = start.take_output().unwrap();
+        match &outcome {
+            Ok(shipment) => {
+                let disk = Disk::new(&name, source.contents.borrow().clone());
+                write(&site, &disk, 4096, 4096);
+                assert_eq!(end_of(&site, shipment), Ok(()), "{name}");
+                site.check_holds(&disk);
+            }
+            Err(why) => {
+                assert_eq!(why.code, ErrorCode::NoSuchBackup);
+                assert!(cluster.wait("a report", client.volume(&(&name).into())).is_err());
+            }
+        }
+        cluster.wait_until("the packs to go", || {
+            ["/packs/", "/pins/"].iter().all(|it| paths_with(&site, it).is_empty())
+        });
+        outcome.is_ok()
+    };
+    let outcomes = Vec::from_iter((0..24).map(race));
+    assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+}
+
+#[test]
+fn a_command_that_is_paused_until_its_restore_has_been_given_up_makes_no_volume() {
+    let (site, source) = with_disk(1);
+    let (Site { cluster, client }, backup) = (&site, back_up(&site, &source).name);
+    let shipments = || cluster.wait("a list", client.list_shipments()).unwrap();
+    let mut restore = pin!(site.restore_instantly(&backup, "new"));
+    while paths_with(&site, "/pins/").is_empty() {
+        assert!(cluster.world.try_block_on(MILLISECOND / 10, &mut restore).is_none());
+    }
+    let started = shipments().into_iter().find(|it| it.volume.as_deref() == Some("new")).unwrap();
+    cluster.world.run_for(SECOND);
+    cluster.wait("a cancellation", client.cancel_shipment(started.id)).unwrap();
+    cluster.wait("the restore", restore).unwrap_err();
+    assert_eq!(cluster.volumes().len(), 1);
+    cluster.wait_until("the pin to go", || paths_with(&site, "/pins/").is_empty());
 }
 
 #[test]

@@ -285,3 +285,78 @@ fn a_volume_that_has_moved_and_been_renamed_is_not_said_to_be_deleted() {
     delete(&new).unwrap();
     delete(&old).unwrap();
 }
+
+fn keeping_deleted() -> Site {
+    Site::new(0, Shape { cells: 2, movers: 1, keep_deleted: 3600 * SECOND, ..Shape::roomy(8) })
+}
+
+fn kept(Site { cluster, client }: &Site) -> Vec<weir_admin::volumes::Kept> {
+    cluster.wait("a list", client.list_deleted(&[])).unwrap().items
+}
+
+fn move_wholly(site: &Site, name: &str, to: weir_core::CellId) {
+    move_to(site, name, to);
+    site.await_end_of_moves();
+}
+
+#[test]
+fn a_snapshot_that_has_moved_is_not_said_to_be_deleted() {
+    let site = two_cells();
+    let (Site { cluster, client }, disk) = (&site, written(&site, "v"));
+    site.take_snapshot(&disk, "s");
+    let named = |name: &str| {
+        let found = cluster.wait("a search", client.find_snapshots(&[name.into()])).unwrap();
+        weir_admin::Named::with_id(name, found[0].id)
+    };
+    let delete = |snapshot: &_| cluster.wait("a deletion", client.ensure_snapshot_deleted(snapshot, true));
+    let old = named("v@s");
+    move_wholly(&site, "v", SECOND_CELL);
+    assert_eq!(delete(&old).unwrap_err().code, ErrorCode::VolumeChanged);
+    let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w").await);
+    cluster.wait("a rename", rename).unwrap();
+    assert_eq!(delete(&old).unwrap_err().code, ErrorCode::VolumeChanged);
+    delete(&named("w@s")).unwrap();
+    delete(&old).unwrap();
+}
+
+#[test]
+fn a_purge_takes_the_old_copies_of_a_volume_however_often_it_has_moved() {
+    let site = keeping_deleted();
+    let Site { cluster, client } = &site;
+    let delete = |it: &_, purge| cluster.wait("a deletion", client.ensure_deleted(it, true, true, purge));
+    let [first, second] = ["v", "w"].map(|name| {
+        site.create_in(Some(FIRST), name, MIB, false);
+        describe(&site, name).named()
+    });
+    [SECOND_CELL, FIRST].into_iter().cycle().take(18).for_each(|to| move_wholly(&site, "v", to));
+    move_wholly(&site, "w", SECOND_CELL);
+    assert_eq!(delete(&first, false).unwrap_err().code, ErrorCode::VolumeChanged);
+    delete(&"v".into(), true).unwrap();
+    assert_eq!(kept(&site).len(), 1);
+
+    delete(&"w".into(), false).unwrap();
+    delete(&second, false).unwrap();
+    assert_eq!(delete(&second, true).unwrap_err().code, ErrorCode::VolumeChanged);
+    let moved = Vec::from_iter(kept(&site).into_iter().filter(|it| it.name == "w"));
+    cluster.wait("a purge", client.purge_volumes(&moved)).unwrap();
+    assert!(kept(&site).is_empty());
+    delete(&second, true).unwrap();
+}
+
+#[test]
+fn a_repeated_deletion_needs_another_cell_only_if_its_volume_has_moved() {
+    let site = two_cells();
+    let Site { cluster, client } = &site;
+    let delete = |it: &_| cluster.wait("a deletion", client.ensure_deleted(it, true, true, true));
+    let [staying, moving] = ["v", "w"].map(|name| {
+        site.create_in(Some(FIRST), name, MIB, false);
+        describe(&site, name).named()
+    });
+    move_wholly(&site, "w", SECOND_CELL);
+    cluster.restart(weir_sim::Machine::Controller(0));
+    cluster.world.run_for(20 * SECOND);
+    delete(&staying).unwrap();
+    cluster.process(weir_sim::Machine::Controller(1)).crash();
+    delete(&staying).unwrap();
+    delete(&moving).unwrap_err();
+}

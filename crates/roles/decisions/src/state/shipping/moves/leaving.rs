@@ -1,19 +1,20 @@
 //! The cell that a volume leaves. The volume is closed from the first step on, so nothing of it changes any more.
 
 use weir_commands::holds::HoldOwner;
-use weir_commands::moves::{Attempt, CancelMove, MoveId, Stage, StartMove};
+use weir_commands::moves::{Attempt, CancelMove, MoveId, Stage, StartMove, suffix_of_old_copy};
 use weir_commands::snapshots::is_passing;
 use weir_commands::volumes::ClosedFor;
 use weir_core::{VolumeId, compat};
 use weir_wire::{AdminError, refusal};
 
 use super::{ControllerState, ENDS_REMEMBERED, MAX_MOVES};
-use crate::records::{Carried, Cut, Manifest, MoveRecord, VolumeRecord};
+use crate::records::{Carried, Cut, DepartureRecord, Key, Manifest, MoveRecord, VolumeRecord};
 
 /// They are all in one record.
 const MAX_SNAPSHOTS: usize = 1000;
 const MAX_ANCESTORS: usize = 16;
-const MAX_FORMER_IDS: usize = 16;
+/// A volume's record has an identifier for each of its moves.
+const MAX_FORMER_IDS: usize = 4096;
 /// This much of a name leaves room for a suffix.
 const MAX_STEM_CHARS: usize = 100;
 
@@ -115,6 +116,8 @@ impl ControllerState {
                 LimitReached,
                 "a volume that moves has fewer than {MAX_SNAPSHOTS} snapshots, and '{name}' has more"
             )
+        } else if record.former_ids.get().is_some_and(|all| all.len() >= MAX_FORMER_IDS) {
+            refusal!(LimitReached, "volume '{name}' has moved {MAX_FORMER_IDS} times: move a clone of it")
         } else {
             return Ok(());
         };
@@ -209,7 +212,7 @@ impl ControllerState {
             info: record.info.clone(),
             named_by: record.naming_request(),
             origin: record.origin.clone(),
-            former_ids: former_ids.take(MAX_FORMER_IDS).collect(),
+            former_ids: former_ids.collect(),
             schedules: record.schedules.get().cloned().unwrap_or_default(),
             backup_schedules: backup_schedules.cloned().collect(),
             ancestors: ancestors.take(MAX_ANCESTORS).collect(),
@@ -260,21 +263,28 @@ impl ControllerState {
 
     /// The volume itself is kept for as long as any deleted one. It gets another name, or whoever undeleted the moved one might get it.
     pub(super) fn delete_departed(&mut self, id: MoveId) -> Result<(), AdminError> {
-        let volume = self.shipping.moves.records[&id].volume;
+        let MoveRecord { gate, volume, .. } = self.shipping.moves.records[&id];
         if let Ok(head) = self.present_head(volume) {
             tracing::info!(
                 volume = self.volumes[head].record.info.name,
                 "a volume has moved to another cell"
             );
+            let ids = self.renamed_with(head);
             self.delete_with_snapshots(head, true)?;
+            // An old copy that has been brought back may leave too.
+            let record = self
+                .shipping
+                .moves
+                .departures
+                .entry(volume)
+                .or_insert(DepartureRecord { gate, ids: Vec::new() });
+            record.ids.extend(ids);
+            self.cx.put(Key::Departure(volume), record);
             if self.volumes.is_kept_as_deleted(head) {
                 self.volumes.set_closed(&mut self.cx, head, Default::default());
                 self.volumes.revise(&mut self.cx, &mut self.sessions, head, |it| {
-                    it.name = format!(
-                        "{}.moved-{}",
-                        String::from_iter(it.name.chars().take(MAX_STEM_CHARS)),
-                        it.id
-                    );
+                    it.name =
+                        String::from_iter(it.name.chars().take(MAX_STEM_CHARS)) + &suffix_of_old_copy(it.id);
                 });
             }
         }
@@ -282,6 +292,11 @@ impl ControllerState {
         Vec::from_iter(schedules).iter().for_each(|it| self.remove_backup_schedule(it));
         self.end_move(id, Ok(()));
         Ok(())
+    }
+
+    pub fn find_departure(&self, id: VolumeId) -> Option<VolumeId> {
+        let mut all = self.shipping.moves.departures.iter();
+        all.find(|(volume, record)| **volume == id || record.ids.contains(&id)).map(|(&volume, _)| volume)
     }
 
     fn end_move(&mut self, id: MoveId, outcome: Result<(), AdminError>) {

@@ -17,16 +17,17 @@ use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use super::reports::NO_MOVER;
-use crate::records::{Key, MoveRecord};
+use crate::records::{DepartureRecord, Key, MoveRecord};
 
 /// No more volumes leave a cell at once, and no more arrive.
 const MAX_MOVES: usize = 32;
 const ENDS_REMEMBERED: usize = 64;
 
-/// Only the records are durable.
+/// Only the first two are durable.
 #[derive(Default)]
 pub(super) struct Moving {
     records: BTreeMap<MoveId, MoveRecord>,
+    departures: BTreeMap<VolumeId, DepartureRecord>,
     cuts: BTreeMap<MoveId, CreateSnapshots>,
     ended: VecDeque<(MoveId, Result<(), AdminError>)>,
     /// When and why each volume's last move has failed.
@@ -35,8 +36,11 @@ pub(super) struct Moving {
 }
 
 impl Moving {
-    pub(super) fn new(records: BTreeMap<MoveId, MoveRecord>) -> Self {
-        Self { records, ..Self::default() }
+    pub(super) fn new(
+        records: BTreeMap<MoveId, MoveRecord>,
+        departures: BTreeMap<VolumeId, DepartureRecord>,
+    ) -> Self {
+        Self { records, departures, ..Self::default() }
     }
 
     fn count(&self, is_leaving: bool) -> usize {
