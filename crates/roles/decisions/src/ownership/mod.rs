@@ -34,6 +34,7 @@ mod traffic;
 mod trash;
 mod uses;
 mod vacating;
+mod volume_state;
 mod volumes;
 
 pub use claims::ClaimDecision;
@@ -44,4 +45,5 @@ pub use reservations::resize;
 pub use sessions::Sessions;
 pub use tenants::Tenants;
 pub use trash::Trash;
-pub use volumes::{Volume, Volumes};
+pub use volume_state::Volume;
+pub use volumes::Volumes;

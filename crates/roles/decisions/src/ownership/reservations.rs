@@ -11,7 +11,7 @@ use weir_commands::volumes::Compression;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::types::VolumeInfo;
 
-use super::volumes::Volume;
+use super::Volume;
 use crate::extents::share_of;
 
 /// One slot in this many is added, for block maps, pieces' headers and garbage that has not been reported.

@@ -1,6 +1,8 @@
 //! The calls of nodes and gateways, and what each must wait for before it is answered.
 
-use std::pin::pin;
+mod claims;
+mod heartbeats;
+
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,37 +10,28 @@ use futures::FutureExt;
 use futures::TryFutureExt;
 use futures::future::LocalBoxFuture;
 use futures::future::{ready, try_join};
-use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
 use weir_decisions::Output;
 use weir_decisions::context::SaveTicket;
-use weir_decisions::ownership::Priority;
 use weir_decisions::state::ControllerState;
 use weir_rpc::{Call, Responder};
 use weir_wire::control::versions::{Meet, Met};
 use weir_wire::control::{
-    Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Join, LeaseGrant,
-    LookedUp, Lookup, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed, UsesNoted,
+    ControlCall, Join, LookedUp, Lookup, Open, Opened, Refusal, Renew, Seal, Sealed, UsesNoted,
 };
 use weir_wire::types::{Answer, NotActive};
 
+use self::claims::{claim_ahead, claim_for_judged_host};
+use self::heartbeats::{heartbeat, renew};
 use super::leader::Leader;
-use super::nvme_hosts::{admit_host, await_gateways, bind_host, stop_other_host};
+use super::nvme_hosts::{admit_host, await_gateways, bind_host};
 use super::{Dispatcher, authorization};
 
-/// Notifications gather for this long, so a gateway renews 50 times a second at most.
-const GATHER_NOTIFICATIONS: Duration = Duration::from_millis(20);
-/// A claim waits this long for a release, or for the owner's lease to run out.
-const HOLD_CLAIM: Duration = Duration::from_millis(250);
-/// This is long enough for nodes that cannot be called to learn of a grant by their heartbeats.
-const HOLD_GRANT: Duration = Duration::from_secs(1);
 /// A call waits this long for the store to be validated.
 const HOLD_UNTIL_READY: Duration = Duration::from_millis(500);
 /// The caller has asked again by then.
 const HOLD_UNTIL_SAVED: Duration = Duration::from_secs(5);
 const HOLD_MEETING: Duration = Duration::from_millis(250);
-/// A node that is kept waiting for longer would miss its next heartbeat.
-const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
 
 pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
     let Some(call) = authorization::authorize(dispatcher, call) else { return };
@@ -389,179 +382,10 @@ fn look_up(leader: Rc<Leader>, call: Lookup) -> impl Future<Output = Answer<Opti
     }
 }
 
-fn heartbeat(
-    leader: Rc<Leader>,
-    beat: Heartbeat,
-    is_relayed: bool,
-) -> impl Future<Output = Answer<Result<HeartbeatReply, Refusal>>> {
-    let name = beat.profile.name.clone();
-    leader.decide(|state| state.note_caller(&beat));
-    // The answer reveals only the node's own record. It must not wait for a slow store to commit anything else.
-    let reply = match leader.decide(|state| (state.heartbeat(beat), state.has_changes())) {
-        (reply @ Ok(_), has_changed) => leader.durable_for_node(&name, has_changed, reply).left_future(),
-        (refusal, _) => leader.confirmed(refusal).right_future(),
-    };
-    leader.decide(|state| state.note_path_of_node(&name, is_relayed));
-    async move {
-        let Ok(reply) = leader.host.timeout(HOLD_HEARTBEAT, reply).await else {
-            leader.decide(|state| state.expect_failover(&name));
-            return Err(NotActive);
-        };
-        // A node command may have carried a later metadata version to the node meanwhile.
-        Ok(reply?.map(|heartbeat_reply| HeartbeatReply {
-            metadata_version: leader.shown_version(),
-            ..heartbeat_reply
-        }))
-    }
-}
-
-fn renew(
-    leader: Rc<Leader>,
-    renew: Renew,
-    is_relayed: bool,
-) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
-    let (session, cursor, seen) = (renew.session, renew.cursor, renew.seen);
-    let held_credit = renew.credit;
-    // A successor counts a whole lease from no earlier than this confirmation.
-    let arrival = leader.confirmed(leader.decide(|state| state.renew(renew)));
-    leader.decide(|state| state.note_path_of_session(session, is_relayed));
-    let arrived = leader.look(|state| state.now());
-    async move {
-        let priority = || leader.look(|state| state.priority(session, cursor));
-        let (host, wake) = (&leader.host, &leader.wake);
-        let started = host.now();
-        let mut arrival = pin!(arrival);
-        let (lease, early_reply) = match host.timeout(HEARTBEAT_INTERVAL, &mut arrival).await {
-            Ok(lease) => (lease, None),
-            // The store is slow. The notifications are taken now, so that they become durable during the same wait.
-            Err(_) => {
-                let reply =
-                    leader.decide(|state| state.renewal(session, cursor, held_credit, LeaseGrant::default()));
-                let reply = leader.durable(reply);
-                (arrival.await, Some(reply))
-            }
-        };
-        let lease = match lease? {
-            Ok(lease) => leader.decide(|state| state.confirm_renewal(session, arrived, lease)),
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        let reply = match early_reply {
-            Some(reply) => reply.await?,
-            None => {
-                let until = |end: Duration| started + end - host.now();
-                let _ = host
-                    .timeout(until(GATHER_NOTIFICATIONS), wake.until(|| priority() == Priority::Now))
-                    .await;
-                let _ = host
-                    .timeout(until(HEARTBEAT_INTERVAL), wake.until(|| priority() > Priority::Quiet))
-                    .await;
-                leader
-                    .durable(leader.decide(|state| state.renewal(session, cursor, held_credit, lease)))
-                    .await?
-            }
-        };
-        // A gateway would hold the version of a wrong store against the right one. It takes its first from a grant.
-        let kept = seen.filter(|_| !leader.look(ControllerState::may_spread_versions));
-        let metadata_version = kept.unwrap_or(leader.shown_version());
-        Ok(reply.map(|mut renewal| {
-            leader.look(|state| renewal.notifications.retain(|it| state.may_show(it)));
-            Renewal { lease, metadata_version, ..renewal }
-        }))
-    }
-}
-
-fn claim_for_judged_host(
-    leader: Rc<Leader>,
-    call: Claim,
-) -> impl Future<Output = Answer<Result<Claimed, Refusal>>> {
-    let Some(id) = leader.look(|state| state.volumes().unjudged_attachment_of(state.sessions(), &call))
-    else {
-        return claim(leader, call).left_future();
-    };
-    async move {
-        match stop_other_host(&leader, &call, id).await? {
-            Some(answer) => Ok(Ok(answer)),
-            None => claim(leader, call).await,
-        }
-    }
-    .boxed_local()
-    .right_future()
-}
-
 async fn note_shutdown(leader: Rc<Leader>, call: weir_wire::control::ReportShutdown) -> Answer<bool> {
     let poll = leader.decide(|state| state.begin_poll_of_users(call.volume));
     await_gateways(&leader, poll).await;
     leader.durable(leader.decide(|state| state.note_shutdown(&call, poll))).await
-}
-
-fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result<Claimed, Refusal>>> {
-    let mut reply = leader.decide(|state| state.claim(claim));
-    let waited_for = leader.look(|state| state.live_owner_of(claim.volume));
-    async move {
-        let owner = || leader.look(|state| state.live_owner_of(claim.volume));
-        if let Ok(Claimed::Wait) = reply {
-            let released = leader.wake.until(|| owner() != waited_for);
-            // If the volume has come to this session by another call, claiming it again would end that epoch.
-            if leader.host.timeout(HOLD_CLAIM, released).await.is_ok() && owner().is_none() {
-                reply = leader.decide(|state| state.claim(claim));
-            }
-        }
-        confirm_claim(leader, claim, reply).await
-    }
-}
-
-async fn claim_ahead(leader: Rc<Leader>, call: ClaimAhead) -> Answer<bool> {
-    let Some(poll) = leader.decide(|state| state.begin_poll_for_claim_ahead(&call)) else { return Ok(false) };
-    await_gateways(&leader, poll).await;
-    let Some((claim, reply)) = leader.decide(|state| state.claim_ahead(&call, poll)) else {
-        return Ok(false);
-    };
-    Ok(matches!(confirm_claim(leader, claim, reply).await?, Ok(Claimed::Kept | Claimed::Elsewhere { .. })))
-}
-
-/// Holds the `reply` to a claim back until its gateway may rely on it.
-async fn confirm_claim(
-    leader: Rc<Leader>,
-    claim: Claim,
-    mut reply: Result<Claimed, Refusal>,
-) -> Answer<Result<Claimed, Refusal>> {
-    let mut granted_in = None;
-    if let Ok(Claimed::Granted(_)) = reply {
-        leader.durable(()).await?;
-        granted_in = Some(leader.leadership.metadata_version());
-        if leader.host.timeout(HOLD_GRANT, leader.recorded_by_quorum()).await.is_err() {
-            reply = Ok(Claimed::Wait);
-        }
-    }
-    if let Ok(Claimed::Granted(_) | Claimed::Kept) = reply {
-        let is_saved = || leader.look(|state| state.is_volume_saved(claim.volume));
-        if !is_saved() && leader.host.timeout(HOLD_CLAIM, leader.wake.until(is_saved)).await.is_err() {
-            reply = Ok(Claimed::Wait);
-        }
-    }
-    let ticket = leader.look(|state| state.ticket_for_writes(claim.volume));
-    let mut reply = leader.confirmed(reply).await?;
-    let has_writer = claim.writer.is_some() && matches!(reply, Ok(Claimed::Kept | Claimed::Elsewhere { .. }));
-    if has_writer && let Some(refusal) = leader.decide(|state| state.refusal_of_unsaved_writer(claim.volume))
-    {
-        return Ok(Ok(refusal));
-    }
-    if has_writer && !is_saved_in_time(&leader, ticket).await {
-        return Ok(Ok(Claimed::Wait));
-    }
-    if let Ok(Claimed::Granted(attachment)) = &mut reply {
-        // The confirmation may have begun the grace period again.
-        if leader.decide(ControllerState::wait_for_grace_period) {
-            return Ok(Ok(Claimed::Wait));
-        }
-        attachment.metadata_version = leader.shown_version();
-        attachment.unsaved_version = leader.look(|state| {
-            let recording = state.recording();
-            let unsaved = granted_in.filter(|it| !recording.is_saved(it.revision));
-            Added::always(unsaved)
-        });
-    }
-    Ok(reply)
 }
 
 /// Clients' writes wait for this answer, so it does not wait for the store. That all owners have reached a stage is
