@@ -11,7 +11,7 @@ Over a third were of the cheap kinds `--full`, `--beyond`, `--promised-room`, `-
 | Seed | Failure | What its log shows |
 |---|---|---|
 | `800007002 --outages`, at a17a0794 with the changes of 59874ecb | A write waits for the controllers | Slow syncs made its log move four times in the outage, and a node died. Each move wastes the rest of an extent, and the gateway had 16 MB of credit. That had probably run out, which is a stated limit that these seeds do not allow for |
-| `800045004 --commands`, at 488702ed with the changes of 7554bf23 and of the simulated operator | No read within 15 s of the last fault | A node's flash went back to before it had rejoined, so its disks had two identities. A blackout then erased the store. Only a controller can tell such a node which disks are its own, and the recovery waited for that node's copy. The node could try its spindles' identity meanwhile, which has not been built |
+| `800045004 --commands`, at 488702ed with the changes of 7554bf23 and of the simulated operator | No read within 15 s of the last fault | A node's flash went back to before it had rejoined, so its disks had two identities. A blackout then erased the store. Only a controller can tell such a node which disks are its own, and the recovery waited for that node's copy. The node [now offers its spindles meanwhile](bugs/turned-away-by-an-old-store.md#disks-of-two-identities) |
 
 Earlier, 7 of 1,515 seeds failed at ee7f6f6c, and 7300043 of `--tiny-blocks` waited for a node without its disks, while status advised `weir go-on`. All eight pass at 59874ecb, which only shows that their schedules have changed.
 The simulated host now repeats a read that is sent back, and the operator gives the word that status advises for a node that a blackout has destroyed. Those are meant for 660400085, 660500271 and 7300043, and could not be tried on them.

@@ -31,7 +31,9 @@ The tests are `a_node_starts_without_a_spindle_that_lingers_on_bad_sectors_and_t
 
 **The cost.** The controller may begin to rebuild the spindle's pieces meanwhile. Taking it back reads it again, and for that long the node serves reads but takes no writes.
 
-**What is left.** A start still waits for flash, for two slow spindles, and for one that was added by a command and that no flag names.
+Up to half of the spindles are now left behind in the same way, once the flash and the other half have been read. The test is `a_node_starts_without_half_of_its_spindles_if_they_linger_and_takes_them_back_later`.
+
+**What is left.** A start still waits for flash, which an expected failure shows, for more than half of the spindles, and for one that was added by a command and that no flag names.
 
 ## A gateway could deadlock its own host
 

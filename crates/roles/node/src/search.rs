@@ -84,6 +84,13 @@ impl Found {
         self.labels.iter().all(|label| label.node == first).then_some(first)
     }
 
+    /// Returns the identity that all spindles have, if some flash has another.
+    fn identity_of_spindles_alone(&self) -> Option<DiskId> {
+        let mut spindles = self.labels.iter().filter(|label| label.tier == Tier::Slow);
+        let first = spindles.next()?.node;
+        (spindles.all(|label| label.node == first) && self.only_identity().is_none()).then_some(first)
+    }
+
     /// A new node starts only with all the disks that its flags name.
     fn check_is_complete(&self) -> Result<(), StartError> {
         match self.unopened.first() {
@@ -223,7 +230,9 @@ impl Search {
             if found.only_identity() != self.unused {
                 self.tried.clear();
             }
-            return Ok(None);
+            // So may it for a node whose flash is from before it rejoined. A controller can still turn the spindles away.
+            let own = found.identity_of_spindles_alone().filter(|&it| Some(it) != self.unused);
+            return Ok(own.map(|it| (it, Founding::Never)));
         };
         match recorded {
             None => return found.check_is_complete().map(|()| Some((other, Founding::WithAll))),

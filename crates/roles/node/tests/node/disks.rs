@@ -311,6 +311,18 @@ fn an_open_piece_that_was_given_up_is_not_intact_and_is_reported_through_any_res
     assert!(!rig.fence(3, opened).unwrap().intact);
 }
 
+/// The list of members has room for 64 of them.
+#[test]
+#[should_panic(expected = "a copy that has lost nothing is not intact")]
+fn giving_up_very_many_open_pieces_casts_no_doubt_on_a_copy_that_is_written_just_afterwards() {
+    let mut rig = Rig::small(1);
+    let opened = give_up_open_pieces(&rig, 65);
+    rig.append(99, 20, 0..10).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    assert!(rig.fence(99, opened).unwrap().intact, "a copy that has lost nothing is not intact");
+}
+
 #[test]
 fn an_open_piece_that_comes_back_with_its_spindle_is_not_intact() {
     let pieces_back_with = |spindle: &str| {

@@ -551,3 +551,48 @@ fn disks_that_an_old_store_has_turned_away_are_offered_again_once_that_is_erased
     rig.controller.recorded.take();
     assert_eq!(rig.next_heartbeat().disk, identity);
 }
+
+#[test]
+fn a_node_whose_flash_has_another_identity_offers_its_spindles_while_the_store_is_erased() {
+    let (mut rig, other) = (Rig::small(1), Rig::small(2));
+    let identity = rig.next_heartbeat().disk;
+    rig.process.lose_power();
+    rig.flash().restore(&other.flash().image());
+    rig.controller.is_erased.set(true);
+    rig.controller.recorded.take();
+    rig.start();
+    rig.world.run_for(10 * SECOND);
+    assert_eq!(rig.controller.last_heartbeat.borrow().as_ref().map(|it| it.disk), Some(identity));
+    assert!(rig.flash().image() == other.flash().image());
+}
+
+/// Starts a node of six spindles again, after a page of each of these disks has gone bad.
+fn start_with_lingering(paths: &[&str]) -> Rig {
+    let disks = LocalDisks { capacity_bytes: 32 << 20, spindles: 6, flash_bytes: 2 << 20 };
+    let mut rig = Rig::new(1, config_of(disks, false));
+    (0..12).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.restart();
+    rig.process.lose_power();
+    for drive in paths.iter().flat_map(|path| rig.drives(path)) {
+        drive.spoil_sectors(0..4096);
+        drive.linger_on_bad_sectors(7 * SECOND);
+    }
+    rig.start();
+    rig.world.run_for(20 * SECOND);
+    assert!(rig.controller.last_heartbeat.borrow().is_some(), "the node waits for {paths:?}");
+    rig
+}
+
+#[test]
+fn a_node_starts_without_half_of_its_spindles_if_they_linger_and_takes_them_back_later() {
+    let rig = start_with_lingering(&["slow/spindle-0", SPINDLE, "slow/spindle-4"]);
+    assert_eq!(whole_pieces(&rig).len(), 6);
+    rig.world.run_for(900 * SECOND);
+    assert_eq!(whole_pieces(&rig).len(), 12);
+}
+
+#[test]
+#[should_panic(expected = "the node waits for")]
+fn a_node_starts_although_its_flash_lingers_on_bad_sectors() {
+    start_with_lingering(&[FLASH]);
+}

@@ -1,6 +1,6 @@
-//! Lets a node start without the one spindle that keeps it waiting, as a drive does for seconds at each bad sector.
+//! Lets a node start without the few spindles that keep it waiting, as a drive does for seconds at each bad sector.
 //!
-//! That spindle is failed, so the start treats it like any other that cannot be read. The running store goes on trying
+//! Such a spindle is failed, so the start treats it like any other that cannot be read. The running store goes on trying
 //! it, with no limit, and takes it back once it has been read.
 
 use std::cell::RefCell;
@@ -14,12 +14,12 @@ use futures::future::{join_all, select};
 use weir_device::{Device, Tier};
 use weir_host::Host;
 
-/// The last spindle is waited for so long after all other disks.
+/// The last spindles are waited for so long after all flash and at least half of the spindles.
 const GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Straggler {
-    /// Only a node's first try does this, since it may turn out to need that spindle.
+    /// Only a node's first try does this, since it may turn out to need those spindles.
     LeaveBehind,
     Await,
 }
@@ -39,20 +39,21 @@ impl Straggler {
             outcome
         }));
         let is_spindle = |device: &Device| device.config().tier == Tier::Slow;
-        let may_leave = self == Self::LeaveBehind && devices.iter().filter(|it| is_spindle(it)).count() > 1;
+        let spindles = devices.iter().filter(|it| is_spindle(it)).count();
+        let may_leave = || {
+            let unread = unread.borrow();
+            self == Self::LeaveBehind
+                && unread.len() <= spindles / 2
+                && unread.iter().all(|&nth| is_spindle(devices[nth]))
+        };
         let leave_behind = async {
             // This needs no waker, since it is polled whenever the reads have been.
-            let last = poll_fn(|_| match unread.borrow().first() {
-                Some(&last) if may_leave && unread.borrow().len() == 1 && is_spindle(devices[last]) => {
-                    Poll::Ready(devices[last])
-                }
-                _ => Poll::Pending,
-            });
-            let last = last.await;
+            poll_fn(|_| if may_leave() { Poll::Ready(()) } else { Poll::Pending }).await;
             host.sleep(GRACE).await;
-            last.fail(&format!(
+            let why = format!(
                 "it took {GRACE:?} longer to read than the other disks, so the node started without it"
-            ));
+            );
+            unread.borrow().iter().for_each(|&nth| devices[nth].fail(&why));
             pending().await
         };
         select(pin!(all), pin!(leave_behind)).await.factor_first().0
