@@ -356,6 +356,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Metadata outgrew the recorders, or took a full cell's headroom](bugs/metadata-outgrows-the-recorders.md)
 - [A migration could undo a write, or take a running guest's disk away](bugs/migration.md)
 - [Status advised forcing a healthy guest's volume, and missed a stopped gateway](bugs/missing-gateways.md)
+- [A deletion took what had moved for gone](bugs/moved-taken-for-deleted.md)
 - [Moves between threads stopped readers in an outage](bugs/moves-before-an-outage.md)
 - [A tenant could tell another's name while its cell was down (S9)](bugs/names-of-other-tenants.md)
 - [An attachment in a new cell was refused for good](bugs/new-cell-refuses-hosts.md)
@@ -429,6 +430,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A guest that has rested since a change of owner cannot write in an outage](bugs/resting-writer-waits.md)
 - [After a blackout, a client that kept changing gateways was never served (H6)](bugs/restless-client.md)
 - [A restore erased every store below its etcd prefix (P49)](bugs/restore-above-other-stores.md)
+- [An instant restore took writes before its backup was pinned](bugs/restore-before-its-pin.md)
 - [After a restore, one encoded extent hung its whole volume (M12)](bugs/restore-hangs-the-volume.md)
 - [A restore served older bytes, with no error](bugs/restore-in-silence.md)
 - [A restore wiped another cell's metadata (M6)](bugs/restore-into-wrong-cell.md)
@@ -507,6 +509,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One node could falsify data that had no signatures, and a scrub found nothing (S2)](bugs/unsigned-data.md)
 - [A spindle with an unwritable part stopped its whole node (R6)](bugs/unwritable-region.md)
 - [Status called a cell whole while its recorders were not (P30)](bugs/up-before-recording.md)
+- [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
 - [One waiting write ended a Linux host's reads](bugs/waiting-write-ends-reads.md)
 - [What must wait for a controller](bugs/waits-in-an-outage.md)
 - [Some warnings of status reached no alert (P145)](bugs/warnings-without-alerts.md)

@@ -112,3 +112,20 @@ fn the_bucket_and_its_key_restore_into_any_cell_of_another_cluster() {
     second.check_and_delete("there", &made);
     second.check(&made);
 }
+
+#[test]
+#[should_panic(expected = "a deletion grows with its family")]
+fn deleting_a_clone_s_backup_takes_no_longer_among_many_siblings() {
+    let (site, template) = with_disk(1);
+    let names = Vec::from_iter((0..24).map(|nth| format!("clone-{nth}")));
+    let clones = site.clones_of(&template, &Vec::from_iter(names.iter().map(|it| &**it)));
+    let requests_to_delete_one_of = |clones: &[weir_sim::backups::Disk]| {
+        clones.iter().for_each(|it| write(&site, it, 0, 4096));
+        let made = Vec::from_iter(clones.iter().map(|it| back_up(&site, it)));
+        let before = site.cluster.bucket.requests();
+        site.cluster.wait("a deletion", site.delete(&made[1]));
+        site.cluster.bucket.requests() - before
+    };
+    let [few, many] = [&clones[..2], &clones[2..]].map(requests_to_delete_one_of);
+    assert!(many < few + 10, "a deletion grows with its family: {few} and then {many} requests");
+}

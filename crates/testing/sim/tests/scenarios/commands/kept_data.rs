@@ -67,6 +67,33 @@ fn a_tenant_cannot_fill_the_cell_with_snapshots_of_new_data() {
 }
 
 #[test]
+#[should_panic(expected = "the tenant keeps more than twice its quota")]
+fn a_tenant_s_snapshots_in_all_cells_count_together() {
+    let desk = Desk::new(2);
+    let Desk { cluster, client } = &desk;
+    let quota = QuotaChange { size_bytes: Some(Some(2 * MIB)), volumes: None };
+    cluster.wait("a quota", client.set_quota("red", quota)).unwrap();
+    let create_in = |cell| {
+        let name = format!("disk{cell}");
+        let wanted =
+            Create { tenant: Some("red".into()), ..creation(name.clone(), Some(weir_core::CellId(cell))) };
+        cluster.wait("a volume", client.ensure_volume(wanted)).unwrap();
+        name
+    };
+    let fill = |name: String| {
+        let guest = crate::plain_client(cluster, 0, &name);
+        let take = |nth: &u32| {
+            cluster.wait("a write", guest.write(0, weir_sim::noise(MIB as _))).unwrap();
+            cluster.world.run_for(10 * SECOND);
+            cluster.wait("a snapshot", client.ensure_snapshot(&(&name).into(), &format!("s{nth}"), 0)).is_ok()
+        };
+        (0..9).take_while(take).count()
+    };
+    let taken: usize = [0, 1].map(create_in).map(fill).iter().sum();
+    assert!(taken <= 4, "the tenant keeps more than twice its quota: {taken} MiB");
+}
+
+#[test]
 fn a_tenant_cannot_take_all_of_a_cell_s_snapshots() {
     let desk = with_quota(1);
     create(&desk, "disk").unwrap();

@@ -226,6 +226,19 @@ fn what_a_rollback_leaves_to_a_snapshot_gives_way_and_what_it_brings_back_stays(
 }
 
 #[test]
+#[should_panic(expected = "overwritten blocks are still kept")]
+fn what_a_clone_has_overwritten_of_its_template_gives_way() {
+    let rig = Rig::new(1, striped());
+    let clone = rig.cluster.clone_snapshot(&rig.cluster.snapshot(&rig.volume, "golden"), "clone");
+    rig.try_class("clone", FlashClass::Always).unwrap();
+    rig.cluster.attach(&clone, 0).write(0..BLOCKS);
+    rig.cluster.world.run_for(60 * SECOND);
+    rig.crowd();
+    let on_flash = rig.shown("disk").flash_bytes.max(rig.shown("clone").flash_bytes.saturating_sub(5 * MIB));
+    assert!(on_flash < MIB, "overwritten blocks are still kept: {on_flash} bytes");
+}
+
+#[test]
 fn a_volume_that_is_never_on_flash_leaves_it_and_nothing_brings_it_back() {
     for (seed, policy) in each_policy() {
         let rig = Rig::new(seed, policy);

@@ -306,10 +306,10 @@ fn trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cle
 }
 
 /// Fills a cell with blocks at random multiples of `stride_bytes`, and then overwrites them.
-fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
+fn check_takes_overwrites_of_blocks_at(stride_bytes: u64, start: fn(u64, Shape) -> Cluster) {
     const PLACES: u64 = 131_072;
     const AT_ONCE: usize = 32;
-    let cluster = Cluster::new(1, shape(&[96; 6], 256));
+    let cluster = start(1, shape(&[96; 6], 256));
     cluster.create_volume("thin", 1, Policy::with_usual_stripe(2).unwrap(), false);
     let grow =
         GrowVolume { name: "thin".into(), size_bytes: PLACES * stride_bytes, seen: Default::default() };
@@ -333,12 +333,18 @@ fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
 
 #[test]
 fn a_full_cell_takes_overwrites_of_a_volume_that_was_written_at_random() {
-    check_takes_overwrites_of_blocks_at(4096);
+    check_takes_overwrites_of_blocks_at(4096, Cluster::new);
 }
 
 #[test]
 fn a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf() {
-    check_takes_overwrites_of_blocks_at(16 << 20);
+    check_takes_overwrites_of_blocks_at(16 << 20, Cluster::new);
+}
+
+#[test]
+#[should_panic(expected = "an overwrite was refused or had no answer")]
+fn a_full_cell_takes_overwrites_of_such_a_volume_before_the_finish_of_an_upgrade() {
+    check_takes_overwrites_of_blocks_at(16 << 20, Cluster::before_upgrade);
 }
 
 fn assert_trims_are_refused_only_during(fault: impl Fn(&Cluster)) {
