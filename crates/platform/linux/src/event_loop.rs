@@ -168,8 +168,9 @@ impl EventLoop {
         }
         let load = if pacer.is_quiet(elapsed) { Load::UNKNOWN } else { Load::recent(now) };
         pacer.own_cores = load::own_cores();
-        pacer.decide(elapsed, load, STREAMS.load(Ordering::Relaxed));
-        relief::review(worked.div_duration_f32(elapsed), pacer.has_crowd(), load);
+        let all_streams = STREAMS.load(Ordering::Relaxed);
+        pacer.decide(elapsed, load, all_streams);
+        relief::review(worked.div_duration_f32(elapsed), pacer.has_crowd(), all_streams, load);
     }
 
     /// Looks for new work after the turn that started at `began`, and returns when the next turn begins.

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::ptr::without_provenance_mut;
+use std::time::Duration;
 
 use crate::clock;
 use crate::code_pages::{HUGE_PAGE_BYTES, MADV_COLLAPSE};
@@ -21,16 +22,28 @@ const SMALLEST_PAGE_BYTES: usize = 4 << 10;
 const DENSE_FROM: f32 = 0.5;
 /// Other threads cannot touch a stretch while it is being copied. So each copy is followed by a rest that is this much longer.
 const REST_PER_COPY: u32 = 8;
+/// Huge pages save only the program's own time, and not the kernel's. So the copies may take one part in so many of that time. A
+/// stream of large writes would otherwise be slowed for seconds, while buffers are moved that gain nothing by it.
+const OWN_TIME_PER_COPY: u32 = 32;
 
 #[derive(Default)]
 pub struct HeapPages {
     /// The starts of the stretches that have been moved.
     huge: BTreeSet<usize>,
+    /// The process's time outside the kernel, as of the last call.
+    own_time: Duration,
 }
 
 impl HeapPages {
     /// It should be repeated now and then, for memory that has come into use since.
     pub fn use_huge_pages(&mut self) {
+        let before = std::mem::replace(&mut self.own_time, own_time());
+        self.move_for(self.own_time.saturating_sub(before) / OWN_TIME_PER_COPY);
+    }
+
+    /// Ends with the copy that uses up the `allowed` time.
+    fn move_for(&mut self, allowed: Duration) {
+        let mut spent = Duration::ZERO;
         for stretch in stretches() {
             let share = resident_share(stretch);
             // The allocator has returned a part of it, which splits a huge page.
@@ -48,7 +61,12 @@ impl HeapPages {
                 // The machine has no huge page to spare, or the kernel lacks the call.
                 Err(_) => return,
             }
-            clock::sleep((clock::now() - began) * REST_PER_COPY);
+            let took = clock::now() - began;
+            spent += took;
+            if spent >= allowed {
+                return;
+            }
+            clock::sleep(took * REST_PER_COPY);
         }
     }
 
@@ -58,6 +76,16 @@ impl HeapPages {
             let _ = advise(stretch..stretch + 1, libc::MADV_COLD);
         }
     }
+}
+
+fn own_time() -> Duration {
+    // SAFETY: zeros are a valid `rusage`, and the call only fills it in.
+    let time = unsafe {
+        let mut usage = std::mem::zeroed::<libc::rusage>();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        usage.ru_utime
+    };
+    Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000)
 }
 
 fn advise(range: Range<usize>, advice: libc::c_int) -> io::Result<()> {
@@ -119,7 +147,7 @@ mod tests {
             assert!(
                 stretches().contains(&used.as_ptr().addr()) && resident_share(used.as_ptr().addr()) >= 0.5
             );
-            pages.use_huge_pages();
+            pages.move_for(Duration::MAX);
             assert!(!is_huge(&pages, unused));
             pages.give_up_huge_pages();
             assert!(

@@ -30,7 +30,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
 /// So it does not poll between the requests of a light load, although each of them brings a burst of messages.
 const SOON: Duration = Duration::from_micros(500);
 const TIME_PER_SILENCE: u32 = 5;
-const LEAST_STREAMS_TO_PAUSE: usize = 10;
+/// A process with fewer streams does not pause.
+pub const MANY_STREAMS: usize = 10;
 const EQUALLY_BUSY_STREAMS_OF_A_CROWD: usize = 12;
 /// So many streams are a crowd, even if one of them makes most of the requests.
 const STREAMS_OF_A_CROWD: usize = 32;
@@ -89,7 +90,7 @@ impl Pacer {
     pub fn decide(&mut self, elapsed: Duration, load: Load, all_streams: usize) {
         let gap = elapsed / std::mem::take(&mut self.messages).max(1);
         let period = LONGEST_PERIOD.mul_f32(load.shortage()).min(gap * ENOUGH_MESSAGES);
-        self.period = if all_streams >= LEAST_STREAMS_TO_PAUSE { period } else { Duration::ZERO };
+        self.period = if all_streams >= MANY_STREAMS { period } else { Duration::ZERO };
         self.expects_messages = gap < self.period / 2;
         let is_steady = std::mem::take(&mut self.long_silences) * TIME_PER_SILENCE < elapsed && gap < SOON;
         self.polls = load.allows_polling(self.own_cores) && is_steady && !self.has_crowd();

@@ -4,6 +4,7 @@
 //! that is full has its [crew](crate::crew) do all its sends, and receive and check all but short messages. The volume's map and
 //! order stay on the loop. That pays only if a hand-off needs no wake-up, so the crew must linger between jobs. Both happen only
 //! while the [`Load`] leaves cores spare. While cores are short, a gateway's loop that is not full keeps even large transfers to itself.
+//! With few streams it does so only once the machine is full, since each of them waits for its own copies to be sent in turn.
 //! A node's never does, since they are mostly background work, and all of its clients would wait.
 
 use std::cell::Cell;
@@ -14,6 +15,7 @@ use weir_host::MAX_INLINE_BYTES;
 
 use crate::crew::{self, Lane};
 use crate::load::Load;
+use crate::pacing::MANY_STREAMS;
 
 /// A loop is full if it works for this share of the time. Once it sends nothing itself, a smaller share means the same.
 const FULL_ABOVE: f32 = 0.8;
@@ -32,6 +34,7 @@ static IS_A_GATEWAY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static CORES_ARE_SHORT: Cell<bool> = const { Cell::new(false) };
+    static KEEPS_LARGE_TRANSFERS: Cell<bool> = const { Cell::new(false) };
     static IS_IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
     static IS_FULL: Cell<bool> = const { Cell::new(false) };
     static IS_RELIEVED: Cell<bool> = const { Cell::new(false) };
@@ -60,8 +63,7 @@ pub fn most_inline_bytes() -> usize {
     if IS_IN_BACKGROUND.get() && (cores_are_short() || !IS_FULL.get()) {
         return usize::MAX;
     }
-    let keeps_more = cores_are_short() && !IS_FULL.get() && IS_A_GATEWAY.load(Ordering::Relaxed);
-    match (IS_RELIEVED.get() || IS_SHARING.get(), keeps_more) {
+    match (IS_RELIEVED.get() || IS_SHARING.get(), KEEPS_LARGE_TRANSFERS.get()) {
         (true, _) => MAX_INLINE_BYTES_WHILE_RELIEVED,
         _ if IS_WORKING_BEHIND.get() => MAX_INLINE_BYTES_BEHIND,
         (false, true) => MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT,
@@ -110,10 +112,12 @@ pub fn share_work(is_sharing: bool) {
     }
 }
 
-/// Decides for the calling loop. `working` is the share of its time in which it had work.
-pub fn review(working: f32, has_crowd: bool, load: Load) {
+/// Decides for the calling loop. `working` is the share of its time in which it had work, and `all_streams` are the process's.
+pub fn review(working: f32, has_crowd: bool, all_streams: usize, load: Load) {
     CORES_ARE_SHORT.set(load.leaves_no_room_for_threads());
     IS_FULL.set(working > FULL_ABOVE);
+    let would_queue = load.shortage() >= 1.0 || cores_are_short() && all_streams >= MANY_STREAMS;
+    KEEPS_LARGE_TRANSFERS.set(would_queue && !IS_FULL.get() && IS_A_GATEWAY.load(Ordering::Relaxed));
     // A loop with a crowd needs no relief, because some of its volumes can move to another.
     let (was_relieved, working) = (IS_RELIEVED.get(), if has_crowd { 0.0 } else { working });
     if IS_A_GATEWAY.load(Ordering::Relaxed) && deserves_relief(was_relieved, working, load) != was_relieved {
@@ -139,10 +143,20 @@ mod tests {
     fn only_a_loop_with_time_to_spare_keeps_large_transfers_and_only_while_cores_are_short() {
         tune_for_a_gateway();
         let keeps = |working, load| {
-            review(working, true, Load(load));
+            review(working, true, MANY_STREAMS, Load(load));
             !is_large(2 * MAX_INLINE_BYTES)
         };
         assert_eq!([keeps(0.5, 0.9), keeps(0.95, 0.9), keeps(0.5, 0.3)], [true, false, false]);
+    }
+
+    #[test]
+    fn a_few_streams_have_their_large_transfers_handed_off_until_the_machine_is_full() {
+        tune_for_a_gateway();
+        let keeps = |streams, load| {
+            review(0.5, false, streams, Load(load));
+            !is_large(2 * MAX_INLINE_BYTES)
+        };
+        assert_eq!([keeps(1, 0.7), keeps(1, 0.9), keeps(14, 0.7)], [false, true, true]);
     }
 
     #[test]
