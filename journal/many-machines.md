@@ -322,3 +322,10 @@ It is. [The figures](../docs/reference/scale.md#the-main-job-on-separate-machine
 
 - The old build's busiest volumes never caught up. Three to seven loads ended each run with requests unanswered.
 - **A gateway on a late machine now decides a run,** since its guests cannot go around it. In the third run the host withheld over half of a VM that had a volume of 12,000 op/s. There 56% of reads were slow, which is over half of all the slow ones, and the load generator itself ran 11 ms late.
+
+## 1,000 machines
+
+The question is whether connections, heartbeats and the directory stay flat when each of 1,000 nodes has a machine of its own, and a gateway beside it. One machine cannot answer it.
+There the 1,000 nodes have 16 gateways, talk through Unix sockets, and cannot be partitioned. On 250 machines there were a quarter as many gateways, and the release was 0.2.0.
+
+We expect an operation to cost within a tenth of what it costs on 64 of the same machines, so long as each gateway keeps to one cell. With every gateway in every cell we expect control traffic to grow about sevenfold.
