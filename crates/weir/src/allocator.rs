@@ -4,7 +4,7 @@
 //! keeps its free memory for some minutes while it is working, and returns it all as soon as it falls idle.
 //! That can take tens of milliseconds, so a thread of its own does it. `journal/neighbours.md` has the figures.
 //!
-//! The same thread maps a busy process's code and heap with huge pages.
+//! The same thread maps a busy process's code and heap with huge pages, and lets go of an idle one's code.
 
 use std::time::Duration;
 
@@ -37,7 +37,6 @@ pub fn allow_huge_pages_on_request() {
     const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
     const ON: libc::c_ulong = 1;
     const UNUSED: libc::c_ulong = 0;
-    code_pages::prefer_small_pages();
     // SAFETY: the call passes no memory. An older kernel refuses it, and nothing changes.
     unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, ON, EXCEPT_ADVISED, UNUSED, UNUSED) };
 }
@@ -46,7 +45,7 @@ pub fn allow_huge_pages_on_request() {
 pub fn keep_returning_free_memory() {
     // SAFETY: options may be set while there is only one thread.
     unsafe { mi_option_set(PURGE_DELAY, LEFT_TO_THE_PURGER_FOR.as_millis() as _) };
-    let (mut has_huge_pages, mut heap) = (false, HeapPages::default());
+    let (mut has_huge_pages, mut has_worked, mut heap) = (false, true, HeapPages::default());
     let purge = move || loop {
         for _ in 0..KEPT_WHILE_BUSY_FOR_POLLS + std::process::id() % KEPT_WHILE_BUSY_FOR_POLLS {
             let before = processor_time();
@@ -59,12 +58,14 @@ pub fn keep_returning_free_memory() {
                 heap.use_huge_pages();
             }
             if used < IDLE_BELOW {
-                if std::mem::take(&mut has_huge_pages) {
-                    code_pages::give_up_huge_pages();
+                if std::mem::take(&mut has_worked) {
+                    has_huge_pages = false;
+                    code_pages::use_small_pages();
                     heap.give_up_huge_pages();
                 }
                 break;
             }
+            has_worked = true;
         }
         // SAFETY: any thread may call it at any time. This one has next to no heap of its own to go through.
         unsafe { mi_collect(true) };

@@ -8,6 +8,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ptr::NonNull;
 
 const ALIGNMENT: usize = 16;
 /// This holds a request of 128 KiB as slots.
@@ -18,7 +19,16 @@ const MAX_SPARE_BYTES: usize = 192 << 10;
 const LEAST_SPARE_BLOCKS: usize = 4;
 const CLASSES: usize = Class::for_bytes(LARGEST_BYTES).index + 1;
 
-thread_local!(static STACKS: [Stack; CLASSES] = const { [const { Stack::without_room() }; CLASSES] });
+type Stacks = [Stack; CLASSES];
+
+// The stacks themselves take 49 KiB, which every thread would have to clear and keep. So only a loop's thread has any.
+thread_local!(static STACKS: Cell<Option<NonNull<Stacks>>> = const { Cell::new(None) });
+
+#[inline]
+fn with_stack<T>(class: Class, work: impl FnOnce(&Stack) -> T) -> Option<T> {
+    // SAFETY: the stacks live until this thread takes them out, which no `work` does.
+    STACKS.get().map(|stacks| work(&unsafe { stacks.as_ref() }[class.index]))
+}
 
 /// An allocator with the stacks in front of it. The stacks belong to the process's global allocator, so this type is
 /// of use only as that.
@@ -36,24 +46,29 @@ impl<A> WithSpareBlocks<A> {
 /// Frees this thread's spare blocks, and has it keep new ones from now on. A spare block keeps its whole page of the
 /// allocator in memory, so this should be repeated now and then.
 pub fn renew() {
-    release();
-    for class in Class::all() {
-        STACKS.with(|stacks| stacks[class.index].limit.set(class.most_spares()));
-    }
+    let stacks = take_emptied().unwrap_or_else(|| {
+        let stacks = Box::new([const { Stack::without_room() }; CLASSES]);
+        Class::all().for_each(|class| stacks[class.index].limit.set(class.most_spares()));
+        stacks
+    });
+    STACKS.set(Some(NonNull::from(Box::leak(stacks))));
 }
 
 /// Frees this thread's spare blocks, and keeps no more.
 pub fn release() {
+    take_emptied();
+}
+
+fn take_emptied() -> Option<Box<Stacks>> {
+    // SAFETY: `renew` has leaked the box, and the thread has just given up the only pointer to it.
+    let stacks = unsafe { Box::from_raw(STACKS.take()?.as_ptr()) };
     for class in Class::all() {
-        STACKS.with(|stacks| {
-            let stack = &stacks[class.index];
-            stack.limit.set(0);
-            while let Some(block) = stack.pop() {
-                // SAFETY: the global allocator made the block for this class, and nothing else has it.
-                unsafe { std::alloc::dealloc(block, class.layout()) };
-            }
-        });
+        while let Some(block) = stacks[class.index].pop() {
+            // SAFETY: the global allocator made the block for this class, and nothing else has it.
+            unsafe { std::alloc::dealloc(block, class.layout()) };
+        }
     }
+    Some(stacks)
 }
 
 /// A size class. Sizes are rounded up as mimalloc would round them: to the alignment, and in four steps for each
@@ -144,7 +159,7 @@ impl Stack {
 unsafe impl<A: GlobalAlloc> GlobalAlloc for WithSpareBlocks<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let spare = Class::of(layout).and_then(|class| STACKS.with(|stacks| stacks[class.index].pop()));
+        let spare = Class::of(layout).and_then(|class| with_stack(class, Stack::pop)?);
         // SAFETY: rounding up makes no size zero.
         spare.unwrap_or_else(|| unsafe { self.0.alloc(rounded(layout)) })
     }
@@ -158,7 +173,8 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for WithSpareBlocks<A> {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: the caller gives up the block, and names the layout that it was allocated for.
         unsafe {
-            if !Class::of(layout).is_some_and(|class| STACKS.with(|stacks| stacks[class.index].push(block))) {
+            if Class::of(layout).and_then(|class| with_stack(class, |stack| stack.push(block))) != Some(true)
+            {
                 self.0.dealloc(block, rounded(layout));
             }
         }
@@ -217,7 +233,7 @@ mod tests {
         drop(next);
         release();
         drop(black_box(vec![4u8; 4300]));
-        assert!(STACKS.with(|stacks| stacks.iter().all(|stack| stack.count.get() == 0)));
+        assert!(STACKS.get().is_none());
     }
 
     #[test]

@@ -154,7 +154,10 @@ impl BlockDevice for RealDevice {
 
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {
         let (device, path) = (self.device.clone(), path.to_owned());
-        Box::pin(in_pool(move || device.is_superseded_at(path.as_ref())))
+        // An idle node asks this of each disk in turn. The pool would keep a thread for each question, and the crew needs one.
+        let (done, answer) = oneshot::channel();
+        crew::run(move || _ = done.send(device.is_superseded_at(path.as_ref())));
+        Box::pin(async { answer.await.map_err(io::Error::other)? })
     }
 
     fn has_blank_true_end(&self, bytes: usize) -> Completion<bool> {
