@@ -326,6 +326,6 @@ It is. [The figures](../docs/reference/scale.md#the-main-job-on-separate-machine
 ## 1,000 machines
 
 The question is whether connections, heartbeats and the directory stay flat when each of 1,000 nodes has a machine of its own, and a gateway beside it. One machine cannot answer it.
-There the 1,000 nodes have 16 gateways, talk through Unix sockets, and cannot be partitioned. On 250 machines there were a quarter as many gateways, and the release was 0.2.0.
+There the 1,000 nodes have 16 gateways, talk through Unix sockets, and cannot be partitioned. On 250 machines there were a quarter as many gateways.
 
 We expect an operation to cost within a tenth of what it costs on 64 of the same machines, so long as each gateway keeps to one cell. With every gateway in every cell we expect control traffic to grow about sevenfold.
