@@ -85,6 +85,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [flash-layout](flash-layout.md): packed slots on aligned devices, and an index that survives a crash
 - [flash-policy](flash-policy.md): what goes to flash, in what size, and who keeps the heat, tried on real traces
 - [flash-wear](flash-wear.md): gathering, unread writes in the cache, and destaging in place of compaction
+- [idle-memory](idle-memory.md): why an idle one counted 35 MiB, and how much of that was its own
 - [misses-at-peak](misses-at-peak.md): every miss of `real-peak` by its cause, the floor, and what brought the misses nearer to it
 - [node-batches](node-batches.md): one path for all reads of flash, logs that stay in the journal, threads that follow the load, and why a node costs no less
 - [node-disk-layout](node-disk-layout.md): the store before that, with its table on flash

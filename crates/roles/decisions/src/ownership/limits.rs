@@ -26,6 +26,8 @@ const MOST_LOST_REVISIONS: u64 = 1 << 16;
 /// Owners say nothing of idle volumes, so a figure this old means idle.
 const USAGE_SHOWN_FOR: Duration = Duration::from_millis(2500);
 const LOOK_AT_CAPS_EVERY: Duration = Duration::from_secs(1);
+/// If all of these guests leave together, any others are overlooked until their next report.
+const GUEST_REPORTS_KEPT: usize = 256;
 const MAX_RECAPPED_AT_ONCE: usize = 256;
 
 impl Volumes {
@@ -206,6 +208,12 @@ impl Volumes {
         }
     }
 
+    /// Whether a guest has made requests within the last `period`, and is still connected.
+    pub fn has_busy_guests(&self, now: Instant, sessions: &Sessions, period: Duration) -> bool {
+        let mut recent = self.guests_seen.iter().rev().take_while(|&&(at, _)| now - at < period);
+        recent.any(|&(_, id)| sessions.users_of(id).next().is_some())
+    }
+
     /// Takes in the owner's report of a volume's use. If the owner has missed a change, as it may in a failover, it is
     /// told again.
     pub fn note_activity(
@@ -215,7 +223,10 @@ impl Volumes {
         Activity { volume: id, revision, usage }: Activity,
     ) {
         if self[id].record.is_for_guests() && usage.reads.ops_per_second + usage.writes.ops_per_second > 0.0 {
-            self.guests_seen_at = Some(cx.now);
+            if self.guests_seen.len() == GUEST_REPORTS_KEPT {
+                self.guests_seen.pop_front();
+            }
+            self.guests_seen.push_back((cx.now, id));
         }
         let volume = self.volume_mut(id);
         volume.usage = Some((cx.now, usage));

@@ -1,6 +1,6 @@
 //! The table of volumes and snapshots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Index, RangeBounds};
 
 use weir_commands::pages::Window;
@@ -67,8 +67,8 @@ pub struct Volumes {
     pub(super) vacatings: Vec<Vacating>,
     pub(super) begun_deletions: BegunDeletions,
     pub(super) name_changes: NameChanges,
-    /// When a volume's owner last reported requests that are no mover's.
-    pub guests_seen_at: Option<Instant>,
+    /// The latest reports of requests that are no mover's, oldest first.
+    pub(super) guests_seen: VecDeque<(Instant, VolumeId)>,
 }
 
 impl Volumes {

@@ -38,7 +38,7 @@ pub(super) struct Pace {
 impl ControllerState {
     pub(super) fn review_pace(&mut self) {
         let (now, Pace { share, next_review }) = (self.cx.now, self.shipping.pace);
-        let has_guests = self.volumes.guests_seen_at.is_some_and(|at| now - at < GUESTS_LINGER);
+        let has_guests = self.volumes.has_busy_guests(now, &self.sessions, GUESTS_LINGER);
         let new = match share {
             _ if self.shipping.under_way.is_empty() && self.shipping.readers.is_empty() => None,
             _ if self.repairs.is_repairing() => Some(LEAST_SHARE),

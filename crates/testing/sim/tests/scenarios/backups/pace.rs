@@ -53,8 +53,8 @@ fn a_guest_keeps_its_ten_milliseconds_beside_a_backup_and_a_restore() {
     assert!(times.len() > 300 && p99 < 10 * MILLISECOND, "the p99 of {} requests is {p99:?}", times.len());
 }
 
-#[test]
-fn scattered_changes_are_backed_up_at_thirty_mebibytes_a_second_right_after_they_are_written() {
+/// Returns the MiB a second at which they are backed up right after they have been written.
+fn speed_of_scattered_changes(guest_stays: bool) -> f64 {
     let nodes = Shape::of_mebibytes(&[1024; 8]);
     let site = Site::new(
         0,
@@ -74,8 +74,20 @@ fn scattered_changes_are_backed_up_at_thirty_mebibytes_a_second_right_after_they
             .0
             .unwrap();
     }
+    let _guest = guest_stays.then_some(guest);
     let began = host.now();
     super::back_up(&site, &disk);
-    let mib_per_second = 300.0 * 16.0 * 12.0 / 1024.0 / (host.now() - began).as_secs_f64();
+    300.0 * 16.0 * 12.0 / 1024.0 / (host.now() - began).as_secs_f64()
+}
+
+#[test]
+fn scattered_changes_are_backed_up_at_thirty_mebibytes_a_second_right_after_they_are_written() {
+    let mib_per_second = speed_of_scattered_changes(true);
     assert!(mib_per_second >= 30.0, "{mib_per_second} MiB/s");
+}
+
+#[test]
+fn a_guest_that_has_left_no_longer_holds_a_backup_back() {
+    let [beside_it, after_it] = [true, false].map(speed_of_scattered_changes);
+    assert!(after_it > 1.2 * beside_it, "{beside_it} MiB/s beside the guest, and {after_it} after it");
 }
