@@ -1,4 +1,4 @@
-//! An encrypted slot, its tag alone, and a wrapped key come back as they were written, or not at all.
+//! An encrypted slot, its tag alone, a sealed record and a wrapped key come back as they were written, or not at all.
 #![no_main]
 
 use bytes::{Bytes, BytesMut};
@@ -40,6 +40,11 @@ fuzz_target!(|input: Input| {
     assert!(tag.as_ref() == slot::tag_of(&plain) || (tag.is_none() && change != 0));
     let revealed = protection.reveal(volume, [number], Bytes::from(stored)).ok();
     assert_eq!(revealed.map(|it| it.copy_for(0, volume)), (change == 0).then_some(plain));
+
+    let sealed = key.seal_record(block.to_vec());
+    let mut changed = sealed.clone();
+    splice.apply(&mut changed);
+    assert_eq!(key.open_record(&changed).as_deref(), (changed == sealed).then_some(block));
 
     let root = RootKey::derived_from(&salt);
     let mut wrapped = root.wrap(&key);
