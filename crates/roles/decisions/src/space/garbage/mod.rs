@@ -29,6 +29,8 @@ const LAST_SHARE: f32 = 1.7;
 const LEAST_AND_MOST_LAST_SHARE: (f32, f32) = (0.08, 0.9);
 /// A cell that keeps room free for a loss spares the rest as a crowded one does, but slows nobody.
 const LEAST_CROWDING: f32 = 0.01;
+/// The bursts of more volumes than this even out, so garbage may take up to half of the room that it otherwise leaves for them.
+const FEW_VOLUMES: f64 = 16.0;
 /// Garbage leaves room for this many outputs, unless that is over half of the spare room.
 const OUTPUTS_BESIDE_GARBAGE: u64 = 4;
 
@@ -112,6 +114,7 @@ impl SpaceAccounts {
         let log_bytes = extents.open_raw_bytes();
         let suspect_bytes = at_risk_bytes(nodes);
         let mut is_tight = volumes.copies_in_use().any(|copies| self.level(copies).is_tight());
+        let share_for_bursts = share_for_bursts(volumes.heads());
         let mut rooms = SmallVec::<[_; 2]>::new();
         for copies in volumes.copies_in_use() {
             let level = self.level(copies);
@@ -127,10 +130,13 @@ impl SpaceAccounts {
             let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
             let spare_bytes = reachable_bytes.saturating_sub(kept_bytes);
             let beside_bytes = raw(OUTPUTS_BESIDE_GARBAGE * level.victim_bytes).min(spare_bytes / 2);
-            let leaving = |bytes: u64| ((spare_bytes - bytes) as f64 / allowance::GARBAGE_SHARE) as u64;
-            let usual_bytes = spare_bytes.min(leaving(beside_bytes));
+            let leaving = |share: f64, least_bytes: u64| {
+                let bytes = ((share * spare_bytes as f64) as u64).max(least_bytes);
+                ((spare_bytes - bytes) as f64 / allowance::GARBAGE_SHARE) as u64
+            };
+            let usual_bytes = leaving(share_for_bursts, beside_bytes);
             // Merges are dearest beside a repair. So garbage may then grow into half of the room that it usually leaves.
-            let lent_bytes = (spare_bytes + spare_bytes / 8).min(leaving(2 * beside_bytes));
+            let lent_bytes = leaving(share_for_bursts / 2.0, 2 * beside_bytes);
             let is_repairing = backlog.degraded_bytes > 0 && suspect_bytes == 0;
             rooms.push(SpareRoom {
                 now_bytes: if is_repairing { usual_bytes.max(lent_bytes) } else { usual_bytes },
@@ -153,6 +159,11 @@ impl SpaceAccounts {
         self.garbage.allowed_bytes = (allowance * sealed_live_bytes as f64) as u64;
         allowance
     }
+}
+
+/// Returns the share of the spare room that garbage leaves free.
+fn share_for_bursts(volumes: usize) -> f64 {
+    (1.0 - allowance::GARBAGE_SHARE) * (FEW_VOLUMES / volumes as f64).clamp(0.5, 1.0)
 }
 
 /// Returns the capacity of the suspect nodes. None of them counts if they are many, since that is probably the network.
