@@ -6,7 +6,7 @@ use weir_core::{ExtentNumber, NodeId};
 use weir_host::Instant;
 use weir_wire::control::Grade;
 
-use super::queue::{Entry, Need};
+use super::queue::Entry;
 use crate::cell::Lane;
 use crate::extents::Location;
 
@@ -141,8 +141,7 @@ impl<C: Copies> OpenExtent<C> {
         self.sent += entry.count();
         self.first_sent_at.get_or_insert(now);
         // An extent of a lower grade takes only the writes that are sent again, and will never be filled by others.
-        self.has_taken_writes |=
-            self.grade >= Grade::Overwrites && matches!(entry.need, Need::Overwrite | Need::NewBlocks);
+        self.has_taken_writes |= self.grade >= Grade::Overwrites && entry.need.is_write();
         first
     }
 

@@ -26,16 +26,22 @@ pub enum Need {
     /// blocks once overwrites need the room that is left.
     SharedTrim,
     Overwrite,
+    /// An overwrite in a full cell, which is refused if its volume is found to have swollen meanwhile. It can then be weighed.
+    UnweighedOverwrite,
     NewBlocks,
 }
 
 impl Need {
+    pub(super) fn is_write(self) -> bool {
+        matches!(self, Need::Overwrite | Need::UnweighedOverwrite | Need::NewBlocks)
+    }
+
     fn is_ruled_out_by(self, write_admission: WriteAdmission) -> bool {
-        matches!(
-            (self, write_admission),
-            (Need::NewBlocks, WriteAdmission::Overwrites)
-                | (Need::NewBlocks | Need::Overwrite, WriteAdmission::Nothing)
-        )
+        match write_admission {
+            WriteAdmission::Overwrites => self == Need::NewBlocks,
+            WriteAdmission::Nothing => self.is_write(),
+            WriteAdmission::Everything | WriteAdmission::Paused => false,
+        }
     }
 }
 
@@ -160,7 +166,7 @@ impl Queue {
         match entry.need {
             Need::Gc => self.gc.push_back(entry),
             Need::Trim | Need::SharedTrim => self.trims.push_back(entry),
-            Need::Overwrite | Need::NewBlocks => {
+            Need::Overwrite | Need::UnweighedOverwrite | Need::NewBlocks => {
                 self.writes.push_back(entry);
                 self.unasked_writes = self.writes.len().min(self.unasked_writes + 1);
             }
@@ -211,6 +217,12 @@ impl Queue {
         let asked = self.writes.len().saturating_sub(self.unasked_writes);
         let refused =
             self.writes.range_mut(..asked).filter(|write| write.need.is_ruled_out_by(write_admission));
+        refused.for_each(|write| write.complete(Err(IoError::NoSpace)));
+        self.writes.retain(|write| write.count() > 0);
+    }
+
+    pub fn refuse_unweighed(&mut self) {
+        let refused = self.writes.iter_mut().filter(|write| write.need == Need::UnweighedOverwrite);
         refused.for_each(|write| write.complete(Err(IoError::NoSpace)));
         self.writes.retain(|write| write.count() > 0);
     }

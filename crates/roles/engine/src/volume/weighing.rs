@@ -19,6 +19,11 @@ use crate::log::Need;
 use crate::read::Caching;
 
 impl Volume {
+    /// Whether the volume has swollen, or may be found to have while a write waits for the log.
+    pub(super) fn may_have_to_weigh(&self) -> bool {
+        self.extents.is_swollen() || !self.ownership.takes_new_blocks()
+    }
+
     /// Returns what an overwrite asks of the cell's space. It has one of the `slots` for each of the blocks.
     pub(super) async fn weigh(
         &self,

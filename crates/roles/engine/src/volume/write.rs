@@ -100,7 +100,7 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         match self.need_of(&blocks) {
-            Some(need) if !self.extents.is_swollen() => Ok(self.append(blocks, slots, need, caller).await?),
+            Some(need) if !self.may_have_to_weigh() => Ok(self.append(blocks, slots, need, caller).await?),
             _ => Box::pin(self.append_once_need_is_known(blocks, slots, caller)).await,
         }
     }
@@ -132,22 +132,39 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         if self.ownership.has_ample_room() && self.map.borrow().deferred_blocks() < MAX_DEFERRED_BLOCKS {
-            match self.append(blocks.clone(), slots.clone(), Need::NewBlocks, caller).await {
-                Err(AppendError { cause: IoError::NoSpace, failed_slots }) => {
-                    blocks.start = blocks.end - u64::from(failed_slots);
-                    slots = slot::slice(&slots, slot::count(&slots) - failed_slots, failed_slots);
-                }
-                outcome => return Ok(outcome?),
+            match self.append_what_fits(&mut blocks, &mut slots, Need::NewBlocks, caller).await {
+                Err(IoError::NoSpace) => {}
+                outcome => return outcome,
             }
         }
         let _pin = self.map.pin(&blocks).await?;
-        let need = match self.need_of(&blocks).expect("the leaves are pinned") {
-            Need::Overwrite if self.extents.is_swollen() => {
-                self.weigh(&blocks, slots.clone(), &**caller).await?
+        if self.need_of(&blocks) == Some(Need::Overwrite) && !self.extents.is_swollen() {
+            match self.append_what_fits(&mut blocks, &mut slots, Need::UnweighedOverwrite, caller).await {
+                Err(IoError::NoSpace) if self.extents.is_swollen() => {}
+                outcome => return outcome,
             }
+        }
+        let need = match self.need_of(&blocks).expect("the leaves are pinned") {
+            Need::Overwrite => self.weigh(&blocks, slots.clone(), &**caller).await?,
             need => need,
         };
         Ok(self.append(blocks, slots, need, caller).await?)
+    }
+
+    /// After a failure, it leaves the blocks and the slots that are not known to be in the log.
+    async fn append_what_fits(
+        &self,
+        blocks: &mut Range<u64>,
+        slots: &mut Bytes,
+        need: Need,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        let appended = self.append(blocks.clone(), slots.clone(), need, caller).await;
+        appended.map_err(|AppendError { cause, failed_slots }| {
+            blocks.start = blocks.end - u64::from(failed_slots);
+            *slots = slot::slice(slots, slot::count(slots) - failed_slots, failed_slots);
+            cause
+        })
     }
 
     /// Appends one slot for each of the blocks.

@@ -136,6 +136,10 @@ impl Writer {
         if self.ownership.refuses_shared_trims() {
             queue.treat_shared_trims_as_new_blocks();
         }
+        // All that has queued up during the wait for the verdict could take the room that other volumes need to go on.
+        if self.extents.is_swollen() {
+            queue.refuse_unweighed();
+        }
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! A full cell whose data comes to compress worse takes the overwrites that are no larger, and only those.
 
 use bytes::Bytes;
+use futures::future::join_all;
 use weir_nbd::{Client, ClientError, Errno};
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape, noise};
@@ -26,8 +27,8 @@ fn is_taken(cluster: &Cluster, client: &Client, offset: u64, data: Bytes) -> boo
     }
 }
 
-#[test]
-fn a_volume_that_has_swollen_in_a_full_cell_is_refused_only_the_overwrites_that_are_larger() {
+/// Returns a full cell, and the clients of an image that compresses well and of a volume with so many random chunks.
+fn full_cell() -> (Cluster, Client, Client, u64) {
     let shape = Shape { throttle: false, encode_after: SECOND, ..Shape::of_mebibytes(&[32; 4]) };
     let cluster = Cluster::new(1, Shape { max_extent_slots: 64, ..shape });
     for name in ["image", "filler"] {
@@ -41,7 +42,29 @@ fn a_volume_that_has_swollen_in_a_full_cell_is_refused_only_the_overwrites_that_
     cluster.world.run_for(20 * SECOND);
     let filled = (0..).take_while(|&nth| write(&filler, nth, 4096)).count() as u64;
     cluster.world.run_for(20 * SECOND);
+    (cluster, image, filler, filled)
+}
 
+#[test]
+fn a_deep_queue_of_larger_overwrites_is_answered_in_seconds_and_leaves_other_volumes_their_room() {
+    let (cluster, image, filler, filled) = full_cell();
+    let began = cluster.world.host().now();
+    let writes = (0..IMAGE_CHUNKS).map(|nth| image.write(nth * CHUNK_BYTES, chunk_with(4096)));
+    let outcomes = cluster.world.block_on(join_all(writes));
+    let took = cluster.world.host().now() - began;
+    assert!(took < 15 * SECOND, "the answers took {took:?}");
+    let errors = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
+    assert!(!errors.is_empty());
+    assert!(errors.iter().all(|it| matches!(it, ClientError::Failed { errno: Errno::NoSpace, .. })));
+    assert!((0..filled).all(|nth| is_taken(&cluster, &filler, nth * CHUNK_BYTES, chunk_with(4096))));
+}
+
+#[test]
+fn a_volume_that_has_swollen_in_a_full_cell_is_refused_only_the_overwrites_that_are_larger() {
+    let (cluster, image, filler, filled) = full_cell();
+    let write = |client, nth: u64, random_bytes| {
+        is_taken(&cluster, client, nth * CHUNK_BYTES, chunk_with(random_bytes))
+    };
     let swollen = (0..IMAGE_CHUNKS).take_while(|&nth| write(&image, nth, 4096)).count() as u64;
     assert!((1..IMAGE_CHUNKS - 8).contains(&swollen), "{swollen} chunks have grown");
     assert!(cluster.status().warns(WarningCode::CompressesWorse));
