@@ -115,6 +115,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [cold-reads](cold-reads.md): how a name is found in a cold extent with one call to a node, and what the first design missed
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
+- [logs-on-flash](logs-on-flash.md): why the main job's log is destaged, a profile of flushes and merges, more room for garbage, and two waits in full cells
 - [lost-slots](lost-slots.md): one bad slot stopped the repair of its extent, and a lost page of the map could never be mended
 - [merge-turns](merge-turns.md): fewer and longer outputs, several merges for one volume, turns by worth, and flushes only where they spare a destage
 - [narrowing](narrowing.md): turning stripes back into copies when too few failure domains are left

@@ -73,7 +73,7 @@ The controller remembers what each volume stored when the cell became full. One 
 and counts as *swollen* if they do not shrink it. Others go on, and so does a volume within its reservation. The baseline is in memory, and a failover takes a new one.
 
 A swollen volume was first refused every write. Its owner is now told, with each extent and in its grant, and weighs each overwrite: it reads the old blocks, and compresses both sides.
-One that is larger counts as new blocks, so no new rule refuses it. The writes that were queued when the verdict came go in unweighed, once.
+One that is larger counts as new blocks, so no new rule refuses it. The writes that were queued when the verdict came at first went in unweighed, which [was a bug](logs-on-flash.md#refusals-that-took-a-minute).
 
 | Option | Why not |
 |---|---|
