@@ -14,6 +14,8 @@ use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::Volumes;
 
+/// Where a caller's nodes cannot all be avoided, up to this many of them are tried, one more each time.
+const MAX_WORST_AVOIDED: usize = 8;
 /// Work that is cut into shorter outputs may take more room for their indexes than it frees.
 const WORTHWHILE_OUTPUT_SLOTS: u32 = 48;
 /// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
@@ -367,7 +369,11 @@ impl SpaceAccounts {
             chosen.ok().filter(|chosen| self.keeps_bare_floor(volumes, limits, chosen, piece_bytes))
         };
         let chosen = match place(&open.avoid) {
-            None if !open.avoid.is_empty() => place(&[])?,
+            None if !open.avoid.is_empty() => {
+                // The worst come first, and the caller may know of a death that the cell has yet to notice.
+                let (any, counts) = (place(&[])?, (1..open.avoid.len()).take(MAX_WORST_AVOIDED));
+                counts.map_while(|worst| place(&open.avoid[..worst])).last().unwrap_or(any)
+            }
             placed => placed?,
         };
         let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();

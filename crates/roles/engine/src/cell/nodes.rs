@@ -164,6 +164,19 @@ impl Nodes {
         (avoided, lagging)
     }
 
+    /// Orders the nodes that have `failed` for one caller together with [those that all avoid](Self::to_avoid). The controller
+    /// gives up the last first, so a node that is only slow never has a dead one take its place.
+    pub fn worst_first(&self, failed: &[NodeId], mut avoided: Vec<NodeId>) -> Vec<NodeId> {
+        avoided.retain(|node| !failed.contains(node));
+        let mut all = [failed, &avoided].concat();
+        all.sort_by_key(|&node| match self.get(node).verdict(Probe::Append) {
+            Verdict::Away => 0,
+            Verdict::Silent => 1,
+            _ => 2,
+        });
+        all
+    }
+
     /// Returns the nodes that keep answering later than the others.
     pub fn late(&self) -> Vec<NodeId> {
         self.known.borrow().values().filter(|node| node.is_late()).map(|node| node.id).collect()

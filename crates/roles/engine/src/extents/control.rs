@@ -66,12 +66,12 @@ impl Extents {
         purpose: Purpose,
         slots: u32,
         waiting_slots: u32,
-        mut avoid: Vec<NodeId>,
+        avoid: Vec<NodeId>,
         apart_from: Vec<NodeId>,
     ) -> Result<Placed, OpenError> {
         let (ownership, cell) = (&self.ownership, &self.ownership.cell);
         let (failing, lagging) = cell.nodes.to_avoid(ownership.has_ample_room());
-        avoid.extend(failing);
+        let avoid = cell.nodes.worst_first(&avoid, failing);
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
         if let Purpose::Cleaning { .. } | Purpose::CopyingOut = purpose {
             self.above_cleaners_outputs.set(self.next_number());
@@ -142,7 +142,7 @@ impl Extents {
     /// Asks for an output of a flush or a merge, which enters the table only with its commit.
     pub async fn open_output(&self, mut call: OpenOutput) -> Result<Result<Extent, NoOutput>, IoError> {
         let (cell, seen) = (&self.ownership.cell, self.ownership.cell.seen());
-        call.avoid.extend(cell.nodes.to_avoid(false).0);
+        call.avoid = cell.nodes.worst_first(&call.avoid, cell.nodes.to_avoid(false).0);
         let (space, extent) = match self.ownership.change(&call).await? {
             Opened::Extent { extent, space, metadata_version, .. } => {
                 cell.observe_version(metadata_version, seen);

@@ -247,3 +247,19 @@ fn a_silent_node_is_soon_left_although_it_was_given_a_copy_while_it_lagged() {
     let waited = through_cut("n0").max(through_cut("n1"));
     assert!((10 * MILLISECOND..300 * MILLISECOND).contains(&waited), "{waited:?}");
 }
+
+/// The three copies cannot avoid both nodes, and the controller takes over a second to miss the dead one.
+#[test]
+fn a_log_that_needs_a_late_node_or_a_dead_one_takes_the_late_one() {
+    for dead in 1..4 {
+        let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::of_mebibytes(&[512; 4]) });
+        let guest = cluster.attach(&replicated(&cluster, 3, 64), 0);
+        let load = |time| longest_wait_in_streams(&cluster, [&guest; 4], 0..64, time, 8);
+        let _pauses = cluster.stutter(0, 20 * MILLISECOND, 25 * MILLISECOND);
+        load(3 * SECOND);
+        assert_eq!(late_warnings(&cluster).len(), 1);
+        cluster.process(Machine::Node(dead)).crash();
+        let waited = load(3 * SECOND);
+        assert!(waited < 150 * MILLISECOND, "n{dead}: {waited:?}");
+    }
+}
