@@ -374,3 +374,34 @@ fn a_copy_that_has_lost_a_frame_is_not_intact_although_the_power_cut_has_torn_th
         }
     }
 }
+
+/// Their slots are on the spindle, and no table knows them yet. Meanwhile another piece takes the journal round a few times.
+#[test]
+fn idle_copies_outlast_any_lost_frame_while_the_segments_with_their_records_are_reused() {
+    const IDLE: u64 = 8;
+    const JOURNAL_PAGES: u64 = 96;
+    for appends in (20..130).step_by(7) {
+        let mut rig = Rig::new(1, config(16, 2 << 10, false));
+        let opened = rig.incarnation();
+        for piece in 0..IDLE {
+            rig.append(piece, 20, 0..2).unwrap();
+        }
+        (0..appends).for_each(|index| rig.append(IDLE, 200, index..index + 1).unwrap());
+        rig.process.lose_power();
+        let (drives, mark) = (rig.drives(""), rig.flash().read(8192, 8));
+        let images: Vec<_> = drives.iter().map(Drive::image).collect();
+        let pages = (2..2 + JOURNAL_PAGES).map(|page| page * 4096);
+        let frames = Vec::from_iter(pages.filter(|&at| rig.flash().read(at, 8) == mark));
+        assert!(frames.len() > 20);
+        for frame in frames {
+            rig.process.lose_power();
+            drives.iter().zip(&images).for_each(|(drive, image)| drive.restore(image));
+            rig.flash().overwrite(frame, &[0xee; 512]);
+            rig.restart();
+            for piece in 0..IDLE {
+                let copy = rig.fence(piece, opened).unwrap();
+                assert!(copy.slots == 2 || !copy.intact, "piece {piece} after {appends}, without {frame}");
+            }
+        }
+    }
+}

@@ -15,8 +15,8 @@ use crate::rig::*;
 const PIECE_SLOTS: u32 = 256;
 
 /// Appends single slots to many pieces at uneven rates, and returns how busy the spindles were.
-fn trickle(disks: LocalDisks, streams: usize, per_second: u32, seconds: u32) -> f32 {
-    let rig = Rig::new(1, config_of(disks, true));
+fn trickle(seed: u64, disks: LocalDisks, streams: usize, per_second: u32, seconds: u32) -> f32 {
+    let rig = Rig::new(seed, config_of(disks, true));
     let rates = WeightedIndex::new((1..=streams).map(|rank| (rank as f64).powf(-1.3).min(0.002))).unwrap();
     let (mut rng, mut written, mut calls, mut most_waiting) =
         (rig.world.host().rng(), vec![0; streams], Vec::new(), 0);
@@ -43,10 +43,12 @@ fn trickle(disks: LocalDisks, streams: usize, per_second: u32, seconds: u32) -> 
     heartbeat.load.spindle_busy_share
 }
 
+/// One run's share is a matter of chance by more than the limit lies above the mean.
 #[test]
 fn hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers() {
     let disks = LocalDisks { capacity_bytes: 2918 << 20, spindles: 12, flash_bytes: 154 << 20 };
-    assert!(trickle(disks, 270, 8000, 8) < 0.33);
+    let shares = [1, 2, 3, 4].map(|seed| trickle(seed, disks, 270, 8000, 8));
+    assert!(shares.iter().sum::<f32>() / 4.0 < 0.33, "{shares:?}");
 }
 
 /// The fastest pieces would fill the journal in a quarter of a second, so they must not wait for a long round of slow ones.
