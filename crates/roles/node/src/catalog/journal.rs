@@ -56,7 +56,7 @@ impl Catalog {
         let is_new = segments.head.as_ref().is_none_or(|head| head.segment != frame.segment);
         let closed = if is_new { segments.open(frame.segment, SegmentContents::default()) } else { None };
         for (spindle, change) in &frame.header.changes {
-            segments.note_record(change.piece(), *spindle, change.version(), frame.segment);
+            segments.note_record(change.piece(), *spindle, frame.segment);
         }
         if frame.header.membership.is_some() {
             segments.membership_segment = Some(frame.segment);
@@ -69,32 +69,28 @@ impl Catalog {
 
     /// The length of a piece, if nothing but the frames of its last slots would tell it.
     pub fn length_to_log(&self, id: PieceId) -> Option<u32> {
-        self.pieces.get(&id)?.length_to_log()
+        let piece = self.pieces.get(&id).filter(|piece| piece.state != State::Sealed)?;
+        (piece.length > piece.destaged).then_some(piece.length)
     }
 
-    /// Has the next commit log the lengths that depend on a segment. Among them are its records of open pieces, unless a
-    /// table or another segment has those: without one, a copy would look short or empty, and yet intact.
+    /// Has the next commit log the lengths that depend on a segment. Among them are its records of open pieces, until the
+    /// tables have those: without one, a copy would look short or empty, and yet intact.
     pub fn log_lengths_in(&mut self, segment: &SegmentContents) {
         let runs = segment.runs.iter().filter(|placed| placed.run.slots > 0);
-        let mut with_slots = Vec::from_iter(runs.map(|placed| placed.run.piece));
-        with_slots.sort_unstable();
-        with_slots.dedup();
-        for id in with_slots {
-            if let Some(piece) = self.pieces.get(&id).filter(|piece| piece.length_to_log().is_some()) {
+        let records = segment.changes.iter().map(|logged| (logged.change.piece(), false));
+        let mut mentions = Vec::from_iter(runs.map(|placed| (placed.run.piece, true)).chain(records));
+        mentions.sort_unstable();
+        for of_piece in mentions.chunk_by(|one, next| one.0 == next.0) {
+            let (id, has_record_here, has_slots_here) =
+                (of_piece[0].0, !of_piece[0].1, of_piece[of_piece.len() - 1].1);
+            let Some(piece) = self.pieces.get(&id).filter(|piece| piece.state != State::Sealed) else {
+                continue;
+            };
+            if has_slots_here && piece.length > piece.destaged
+                || has_record_here && piece.has_record() && self.unsaved.is_dirty(id, piece.spindle)
+            {
                 self.unsaved.unlogged.entry(id).or_insert(piece.spindle);
             }
-        }
-        segment.changes.iter().for_each(|logged| self.repeat_if_lone(logged.change.piece()));
-    }
-
-    fn repeat_if_lone(&mut self, id: PieceId) {
-        if !self.segments_mut().repeats_record(id)
-            && let Some(piece) = self.pieces.get(&id)
-            && piece.state != State::Sealed
-            && piece.has_record()
-            && self.unsaved.is_dirty(id, piece.spindle)
-        {
-            self.unsaved.unlogged.entry(id).or_insert(piece.spindle);
         }
     }
 
@@ -214,7 +210,6 @@ impl Catalog {
         for &(piece, spindle) in &relog.records {
             self.unsaved.unlogged.entry(piece).or_insert(spindle);
         }
-        relog.lone_records.into_iter().for_each(|piece| self.repeat_if_lone(piece));
         (relog.membership || !relog.records.is_empty(), relog.membership)
     }
 

@@ -127,10 +127,6 @@ impl Piece {
         !matches!(self.state, State::Unfinished | State::Finishing)
     }
 
-    pub(super) fn length_to_log(&self) -> Option<u32> {
-        (self.state != State::Sealed && self.length > self.destaged).then_some(self.length)
-    }
-
     pub fn awaits_journal(&self) -> bool {
         self.has_record() && self.length < self.accepted
     }

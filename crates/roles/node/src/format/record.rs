@@ -68,13 +68,6 @@ impl Change {
             Change::Delete(piece) => *piece,
         }
     }
-
-    pub fn version(&self) -> Option<u32> {
-        match self {
-            Change::Set(record) => Some(record.version),
-            Change::Delete(_) => None,
-        }
-    }
 }
 
 /// The metadata versions as a device stores them. Where devices differ, the highest revision counts.

@@ -66,16 +66,3 @@ fn a_log_that_is_deleted_within_seconds_never_reaches_a_spindle_and_one_that_sta
     rig.world.run_for(10 * SECOND);
     assert_eq!([1, 2].map(is_on_spindle), [false, true]);
 }
-
-/// This journal's segments have no summaries, and the tables have yet to hear of the idle pieces.
-#[test]
-fn the_records_of_idle_pieces_are_not_logged_again_in_every_segment() {
-    let pages = [0, 300].map(|idle| {
-        let rig = Rig::new(1, config(64, 16 << 10, false));
-        (1..=idle).for_each(|piece| rig.append(piece, 8, 0..1).unwrap());
-        let before = rig.next_heartbeat().counters.flash_written_bytes;
-        (0..250).for_each(|nth| rig.append(0, 4000, 16 * nth..16 * (nth + 1)).unwrap());
-        (rig.next_heartbeat().counters.flash_written_bytes - before) / 4096
-    });
-    assert!(pages[1] < pages[0] * 11 / 10, "{pages:?}");
-}

@@ -34,19 +34,8 @@ struct Segment {
     live_slots: u32,
     /// These runs cover every live slot, and perhaps dead ones too.
     runs: Vec<Run>,
-    /// This lists every piece whose newest record or its repetition is here, and perhaps others.
+    /// This lists every piece whose newest record is here, and perhaps others.
     records: Vec<PieceId>,
-}
-
-/// The newest record of a piece.
-#[derive(Clone, Copy)]
-struct Logged {
-    segment: u32,
-    spindle: DeviceId,
-    /// A deletion has none, and neither has a record that recovery has found.
-    version: Option<u32>,
-    /// An earlier segment that is still in use, and has the same record.
-    also_in: Option<u32>,
 }
 
 pub struct Head {
@@ -60,7 +49,8 @@ pub struct Segments {
     free: VecDeque<u32>,
     pub head: Option<Head>,
     live_slots: u32,
-    logged: FxHashMap<PieceId, Logged>,
+    /// Where the newest record of each piece is, and the piece's spindle.
+    logged: FxHashMap<PieceId, (u32, DeviceId)>,
     pub membership_segment: Option<u32>,
     /// The segments that compaction is reading. They are not reused meanwhile.
     pub victims: Vec<u32>,
@@ -76,8 +66,6 @@ pub struct Segments {
 pub struct Relog {
     pub records: Vec<(PieceId, DeviceId)>,
     pub membership: bool,
-    /// These hold no segment, but have just lost their repetition, and their tables lack them.
-    pub lone_records: Vec<PieceId>,
 }
 
 impl Segments {
@@ -190,19 +178,10 @@ impl Segments {
         }
     }
 
-    pub fn note_record(&mut self, piece: PieceId, spindle: DeviceId, version: Option<u32>, segment: u32) {
-        let earlier = self.logged.get(&piece).copied();
-        let same = earlier.filter(|it| version.is_some() && (it.spindle, it.version) == (spindle, version));
-        let also_in = same.and_then(|it| if it.segment == segment { it.also_in } else { Some(it.segment) });
-        self.logged.insert(piece, Logged { segment, spindle, version, also_in });
-        if earlier.is_none_or(|it| it.segment != segment) {
+    pub fn note_record(&mut self, piece: PieceId, spindle: DeviceId, segment: u32) {
+        if self.logged.insert(piece, (segment, spindle)).is_none_or(|(earlier, _)| earlier != segment) {
             self.all[segment as usize].records.push(piece);
         }
-    }
-
-    /// Whether two segments in use have the piece's newest record, so that it would outlast the loss of any one frame.
-    pub fn repeats_record(&self, piece: PieceId) -> bool {
-        self.logged.get(&piece).is_some_and(|logged| logged.also_in.is_some())
     }
 
     /// Frees the segments that hold nothing that is needed, once free ones are getting few or if they are outdated.
@@ -221,18 +200,10 @@ impl Segments {
             if !self.holds_only_records(number) || has_plenty && !is_outdated {
                 continue;
             }
-            let (segment, head) = (&mut self.all[number as usize], self.head.as_ref().map(|it| it.segment));
-            segment.records.retain(|piece| match self.logged.get_mut(piece) {
-                Some(logged) if logged.segment == number => {
-                    is_needed(*piece, logged.spindle) || self.logged.remove(piece).is_none()
-                }
-                Some(logged) if logged.also_in == Some(number) => {
-                    logged.also_in = None;
-                    // One in the head is looked at when that closes.
-                    if Some(logged.segment) != head && !is_in_table(*piece, logged.spindle) {
-                        relog.lone_records.push(*piece);
-                    }
-                    false
+            let segment = &mut self.all[number as usize];
+            segment.records.retain(|piece| match self.logged.get(piece) {
+                Some(&(place, spindle)) if place == number => {
+                    is_needed(*piece, spindle) || self.logged.remove(piece).is_none()
                 }
                 _ => false,
             });
@@ -243,9 +214,7 @@ impl Segments {
             } else if segment.records.len() * RECORD_BYTES < self.geometry.segment_bytes / 2
                 || is_outdated && !is_short
             {
-                relog
-                    .records
-                    .extend(segment.records.iter().map(|piece| (*piece, self.logged[piece].spindle)));
+                relog.records.extend(segment.records.iter().map(|piece| (*piece, self.logged[piece].1)));
                 relog.membership |= has_membership;
             }
         }
@@ -266,13 +235,13 @@ impl Segments {
         let can_go = |&(number, segment): &(u32, &Segment)| {
             self.holds_only_records(number)
                 && self.membership_segment != Some(number)
-                && segment.records.iter().all(|piece| is_in_table(*piece, self.logged[piece].spindle))
+                && segment.records.iter().all(|piece| is_in_table(*piece, self.logged[piece].1))
         };
         let fewest = (0..).zip(&self.all).filter(can_go).min_by_key(|(_, segment)| segment.records.len());
         let Some((number, _)) = fewest else { return Vec::new() };
         let Segment { records, .. } = std::mem::take(&mut self.all[number as usize]);
         self.free.push_back(number);
-        records.into_iter().filter_map(|piece| Some((piece, self.logged.remove(&piece)?.spindle))).collect()
+        records.into_iter().filter_map(|piece| Some((piece, self.logged.remove(&piece)?.1))).collect()
     }
 
     /// Returns the records that would keep a segment in use once its slots had been moved, if there is room to log them
@@ -282,8 +251,8 @@ impl Segments {
         let has_room = self.free.len() >= RESERVE_FROM_APPENDS
             && records.len() * RECORD_BYTES < self.geometry.segment_bytes / 8;
         records.iter().filter(move |_| has_room).filter_map(move |&piece| {
-            let logged = self.logged.get(&piece)?;
-            (logged.segment == segment).then_some((piece, logged.spindle))
+            let &(place, spindle) = self.logged.get(&piece)?;
+            (place == segment).then_some((piece, spindle))
         })
     }
 
