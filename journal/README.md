@@ -72,6 +72,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [bulk-work-in-nodes](bulk-work-in-nodes.md): a thread for jobs, bulk bytes off the store's thread, appends that waited for compaction, and 4 GB/s from one node
 - [busy-gateways](busy-gateways.md): when threads split and pause, and keeping their turns short
 - [cache-misses](cache-misses.md): warm memory, nodes that do not preempt their gateways, and where the goals for speed stand
+- [cost-of-small-requests](cost-of-small-requests.md): the budget of `peak-from-nodes`, records that were logged in every segment, pauses and lending as they are, and the two causes of slower large writes
 - [destage-copies](destage-copies.md): what a large write costs a node, and destaging from memory
 - [device-scheduler](device-scheduler.md): priority and shares on a device that is known only by its completions
 - [direct-io](direct-io.md): io_uring, reads against fio, and sixteen nodes on one disk

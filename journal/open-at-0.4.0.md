@@ -58,7 +58,6 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 ## Leads
 
 - Two scenarios hold only for some seeds. At 59874ecb, `fills_that_outrun_their_flushes_are_slowed_and_never_stalled` failed with 4 of 7, and `a_hundred_clones_on_sixteen_gateways…` with 1 of 9. Their own seeds were among those.
-- A closed loop on four nodes [stalls for 2 s](reads-on-borrowed-threads.md#one-node) when one is killed.
 - `a_repair_through_narrow_links…` fails with one seed of four, and `quiet_volumes_stay_quick_beside_random_floods` has little margin.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.
@@ -73,7 +72,7 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 ## Still to be built
 
 - [`real-peak`](real-peak.md) has passed at no rate with a release build, and that entry has the next steps. The run at full size has not been repeated since [its table](where-the-time-goes.md).
-- Requests still have [their own tasks](waiting-for-memory.md), and [nodes have no shards](reads-on-borrowed-threads.md). Large writes are [slower than in 0.3.1](waiting-for-memory.md#beside-031).
+- Requests still have [their own tasks](waiting-for-memory.md), and [nodes have no shards](reads-on-borrowed-threads.md). `peak-from-nodes` is [not carried](cost-of-small-requests.md).
 - [`garbage-and-loss`, `skew-striped` at 95% and the spindles' time for a MiB written](cheaper-merges.md#what-is-open) miss their aims. `scripts/aged-main-job` last missed its read p99, with 22 ms.
 - The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.
 - Running guests do not [move between cells](moves.md#what-remains). There is no CSI driver, and no run on 1,000 machines.

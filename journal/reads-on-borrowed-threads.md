@@ -45,7 +45,7 @@ Of the 2.9 µs, waking the other threads is 13% and the allocator 17%. Nothing e
 A read that the scheduler merges with others or cuts into slices is still checked by the store's thread or its helpers. So are all appends.
 
 **Under faults.** Four unthrottled nodes served a closed loop of checked reads and writes, and each came to lend its connections. Meanwhile 300 bytes were flipped on one, another was killed and restarted, and a third was paused.
-No answer was wrong, and every block was read back. The longest stall was 2.1 s, and 2.2 s with the build before, where it followed the kill.
+No answer was wrong, and every block was read back. The longest stall was 2.1 s, and 2.2 s with the build before, where it followed the kill. That has since been [traced](cost-of-small-requests.md#the-stall-on-four-nodes).
 
 ## The main job
 

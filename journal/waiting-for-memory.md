@@ -94,7 +94,7 @@ These are ratios of the medians of three runs in turn, of 2 to 3 s, with six nod
 | A lone write | 0.97 | 1.46 | 1 |
 
 Before the last two changes the lone read had 0.61 and the lone write 0.46. That earlier build was fully optimised, and had 0.96 and 0.94 for 1 MiB. Two builds that differ only in those changes were level at that size.
-A MiB written costs the gateway 1.8 to 2.1 ms in both releases, and the nodes 4.4 to 5.0 against 3.6 to 4.3. So that gap is in the nodes, and we have not found it.
+A MiB written costs the gateway 1.8 to 2.1 ms in both releases, and the nodes 4.4 to 5.0 against 3.6 to 4.3. So that gap seemed to be in the nodes. [Its two causes](cost-of-small-requests.md#large-writes) were found later.
 
 **Try next.** Optimising by a recorded profile suits code that is this flat, but the profile would have to be renewed with each change. One link for each gateway and node, in place of one for each thread, would save about a third of the sends at the peak, by our estimate.
 
