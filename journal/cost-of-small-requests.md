@@ -117,7 +117,7 @@ A closed loop on four nodes [had stalled for 2 s](reads-on-borrowed-threads.md#o
 
 The log asked the controller to avoid both nodes, which three copies cannot. The controller then ignored the whole list, and kept choosing the dead node until it missed its heartbeats.
 A gateway now names the worst nodes first, and the controller avoids as many of the first as it can. No message has changed.
-In three further kills, each in a new cell with that slow node, the longest stall was 383, 772 and 968 ms before, and 132, 182 and 194 ms after. `a_log_that_needs_a_late_node_or_a_dead_one_takes_the_late_one` has the scene.
+In three further kills, each in a new cell with that slow node, the longest stall was 383, 772 and 968 ms before, and 132, 182 and 194 ms after. `a_log_that_needs_a_late_node_or_a_dead_one_takes_the_late_one` has the scene, and waits 552 ms without the change.
 
 ## Replaced tests
 

@@ -248,11 +248,12 @@ fn a_silent_node_is_soon_left_although_it_was_given_a_copy_while_it_lagged() {
     assert!((10 * MILLISECOND..300 * MILLISECOND).contains(&waited), "{waited:?}");
 }
 
-/// The three copies cannot avoid both nodes, and the controller takes over a second to miss the dead one.
+/// The three copies cannot avoid both nodes, and the controller takes over a second to miss the dead one, which has most room.
 #[test]
 fn a_log_that_needs_a_late_node_or_a_dead_one_takes_the_late_one() {
     for dead in 1..4 {
-        let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::of_mebibytes(&[512; 4]) });
+        let sizes = [0, 1, 2, 3].map(|node| if node == dead { 2048 } else { 512 });
+        let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::of_mebibytes(&sizes) });
         let guest = cluster.attach(&replicated(&cluster, 3, 64), 0);
         let load = |time| longest_wait_in_streams(&cluster, [&guest; 4], 0..64, time, 8);
         let _pauses = cluster.stutter(0, 20 * MILLISECOND, 25 * MILLISECOND);
