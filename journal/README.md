@@ -139,6 +139,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [cold-starts](cold-starts.md): why a cell waits for absent nodes or an operator's word after a blackout, and what that costs
 - [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared
 - [credit](credit.md): gateways open extents by themselves while no controller answers
+- [csi](csi.md): how Kubernetes gets volumes, when a node loses one, what may be formatted, and what has been run
 - [dead-links](dead-links.md): relays that only copy bytes, and a leader that gives way to one that more nodes reach
 - [deploying](deploying.md): following the guide under systemd and libvirt, and the package
 - [drivers](drivers.md): how Cinder and Proxmox attach without saying why, and what has been run with their real code

@@ -75,5 +75,5 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 - Requests still have [their own tasks](waiting-for-memory.md), and [nodes have no shards](reads-on-borrowed-threads.md). `peak-from-nodes` is [not carried](cost-of-small-requests.md).
 - [`garbage-and-loss`, `skew-striped` at 95% and the spindles' time for a MiB written](cheaper-merges.md#what-is-open) miss their aims. `scripts/aged-main-job` last missed its read p99, with 22 ms.
 - The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.
-- Running guests do not [move between cells](moves.md#what-remains). There is no CSI driver, and no run on 1,000 machines.
+- Running guests do not [move between cells](moves.md#what-remains). There is no run on 1,000 machines, and the [CSI driver](csi.md#what-has-not-been-tried) has not run with KubeVirt.
 - Three of the stops in the known issues were to be fixed and are not: a move between threads before an outage, the stop of a shared volume's owner, and a link that turns slow.

@@ -149,6 +149,9 @@ enum Command {
     Api(roles::Api),
     /// Run a mover, which carries out backups and restores
     Mover(roles::Mover),
+    /// Run a plugin of the CSI driver, for Kubernetes
+    #[command(subcommand)]
+    Csi(roles::Csi),
     /// Make a certificate authority, and issue, list and revoke credentials. Needs no cluster
     #[command(subcommand)]
     Ca(commands::ca::Command),
@@ -182,6 +185,7 @@ impl Command {
                 | Self::Directory(_)
                 | Self::Api(_)
                 | Self::Mover(_)
+                | Self::Csi(_)
         )
     }
 }
@@ -297,6 +301,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Etcd(etcd) => etcd.run(cli.credentials, cli.keep_revocations_in, output),
         Command::Api(role) => role.run(host, output).await,
         Command::Mover(role) => role.run(host, output).await,
+        Command::Csi(plugin) => plugin.run(host, output).await,
         Command::Ca(command) => command.run(&Cli::command(), output),
         Command::Join(join) => join.run(output),
         Command::GoOn(args) => args.run(&client()?, output).await,

@@ -12,6 +12,5 @@ mod input;
 mod precondition;
 mod routes;
 mod server;
-mod transport;
 
 pub use server::serve;

@@ -19,12 +19,12 @@ use hyper_util::service::TowerToHyperService;
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
 use weir_host::{ConnectionQuota, HandshakeLimiter, Host};
+use weir_http::Transport;
 use weir_wire::refusal;
 
 use crate::caller::Callers;
 use crate::failure::Failure;
 use crate::precondition::etag;
-use crate::transport::Transport;
 
 const MAX_CONNECTIONS: usize = 8192;
 const MAX_CONNECTIONS_PER_CALLER: usize = 512;

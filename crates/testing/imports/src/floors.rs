@@ -5,13 +5,13 @@ use toml::Table;
 /// A crate may import only those on floors below its own.
 const FLOORS: &[&[&str]] = &[
     &["weir", "sim", "model", "imports"],
-    &["api", "mover", "bench", "observe", "world", "samples"],
+    &["api", "csi", "mover", "bench", "observe", "world", "samples"],
     &["gateway", "controller", "node", "directory", "admin", "stores", "buckets", "linux"],
     &["decisions"],
     &["engine", "jobs", "commands", "metastore", "device", "nbd", "nvme"],
     &["wire"],
     &["rpc"],
-    &["tls", "cache"],
+    &["tls", "http", "cache"],
     &["host", "placement", "format"],
     &["erasure"],
     &["core"],

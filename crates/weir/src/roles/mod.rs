@@ -2,6 +2,7 @@
 
 mod api;
 mod controller;
+mod csi;
 mod directory;
 mod etcd;
 mod expiries;
@@ -22,6 +23,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 pub use api::Api;
 pub use controller::Controller;
+pub use csi::Csi;
 pub use directory::Directory;
 pub use etcd::Etcd;
 pub use gateway::Gateway;

@@ -10,6 +10,7 @@ mod changes;
 mod clients;
 mod cold_starts;
 mod commands;
+mod csi;
 mod deployed;
 mod disks;
 mod drivers;

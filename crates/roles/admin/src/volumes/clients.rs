@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use weir_commands::admin::{EvictClients, ListClients};
 use weir_core::{FencingToken, VolumeId};
-use weir_wire::types::writers::{ClientList, OpenClient, Whom};
+use weir_wire::types::writers::{AttachmentId, ClientList, OpenClient, Whom};
 use weir_wire::{Subject, refusal};
 
 use crate::phrase::note_on;
@@ -23,9 +23,9 @@ pub struct Connection {
     pub gateway: String,
     pub tenant: Option<String>,
     pub is_writer: bool,
-    /// Whether it is known to have come through an attachment.
+    /// The attachment that it is known to have come through.
     #[serde(skip)]
-    pub is_attached: bool,
+    pub attachment: Option<AttachmentId>,
     pub connected_seconds: Option<u64>,
 }
 
@@ -46,7 +46,7 @@ impl From<ClientList> for Clients {
             gateway,
             tenant: client.tenant,
             is_writer: client.is_writer,
-            is_attached: matches!(client.attachment.get(), Some(Some(_))),
+            attachment: client.attachment.get().copied().flatten(),
             connected_seconds: client.open_for.map(|time| time.as_secs()),
         };
         let absent = list.absent.get().into_iter().flatten().cloned().map(describe).collect();

@@ -16,6 +16,8 @@ use crate::{Client, Listing, Named, Page, Result};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Attachment {
+    #[serde(skip)]
+    pub id: writers::AttachmentId,
     pub gateway: String,
     pub standbys: Vec<String>,
     pub key: Option<String>,
@@ -117,6 +119,7 @@ impl Attachment {
         let (export, is_shown) =
             (attachment.export_name(volume), attachment.id != writers::AttachmentId::HIDDEN);
         Self {
+            id: attachment.id,
             gateway: attachment.gateway.clone(),
             standbys: attachment.gateways().skip(1).cloned().collect(),
             key: attachment.key().map(Into::into),

@@ -11,7 +11,7 @@ use weir_admin::{Client, Named};
 use weir_commands::volumes::AttachMode;
 use weir_core::compat::Added;
 use weir_wire::types::nvme_hosts;
-use weir_wire::types::writers::MadeFor;
+use weir_wire::types::writers::{AttachmentId, MadeFor};
 use weir_wire::{ErrorCode, refusal};
 
 use super::{Gone, Made, Reply, made};
@@ -242,6 +242,9 @@ pub struct Connection {
     is_writer: bool,
     /// Whether it has come through an attachment.
     is_attached: bool,
+    /// The key of its attachment. It is null if there is none, and for a caller that may not change attachments.
+    #[schema(required)]
+    attachment: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -261,12 +264,18 @@ pub async fn list_clients(
     At(name): At<String>,
     Asking(Guard { id }): Asking<Guard>,
 ) -> Reply<Clients> {
-    let list = caller.run(async move |client| client.list_clients(&named(name, id)).await).await?;
-    let shown = |volumes::Connection { client, gateway, is_writer, is_attached, .. }| Connection {
+    let look = async move |client: &Client| {
+        let volume = named(name, id);
+        Ok((client.list_clients(&volume).await?, client.volume(&volume).await?))
+    };
+    let (list, volume) = caller.run(look).await?;
+    let key_of = |id| volume.attachments().find(|it| it.id == id && id != AttachmentId::HIDDEN)?.key.clone();
+    let shown = |volumes::Connection { client, gateway, is_writer, attachment, .. }| Connection {
         client,
         gateway,
         is_writer,
-        is_attached,
+        is_attached: attachment.is_some(),
+        attachment: attachment.and_then(key_of),
     };
     Ok(Json(Clients {
         clients: list.clients.into_iter().map(shown).collect(),

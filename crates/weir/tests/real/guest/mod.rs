@@ -3,6 +3,7 @@
 mod machine;
 mod nvme;
 mod relay;
+mod shell;
 
 use std::fs;
 use std::path::Path;
@@ -11,15 +12,20 @@ use std::process::{Command, Stdio};
 pub use machine::Machine;
 use rustix::process::Signal;
 use serde_json::json;
+pub use shell::Shell;
 
 use crate::support::{Cluster, eventually, spec, succeed, unpacked};
 
-const GUEST: &str = "guest-2";
+const GUEST: &str = "guest-3";
 
 pub fn make_initramfs(at: &Path) {
     fs::write(at, "").unwrap();
     add_to_initramfs(at, &unpacked(GUEST).join("root"), ".");
-    add_to_initramfs(at, &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"), "init nvme.sh");
+    add_to_initramfs(
+        at,
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"),
+        "init nvme.sh csi.sh",
+    );
 }
 
 fn add_to_initramfs(at: &Path, directory: &Path, names: &str) {

@@ -1,67 +1,22 @@
 //! Linux's own NVMe host, with a path through each of two gateways. `nvme.sh` has the lines that it is given.
 
-use std::fs;
-use std::path::Path;
-use std::process::Command;
-
 use rustix::process::Signal;
 
-use super::machine::Machine;
+use super::Shell;
 use super::relay::{MARK, Relay};
-use super::{add_to_initramfs, make_initramfs};
-use crate::support::{Cluster, eventually, items, spec, succeed};
+use crate::support::{Cluster, eventually, items, spec};
 
 const SECTORS_PER_MIB: u64 = 2048;
 
 struct Host {
-    machine: Machine,
-    lines: usize,
+    shell: Shell,
     paths: Vec<Relay>,
 }
 
 impl Host {
-    fn boot(cluster: &Cluster, paths: Vec<Relay>) -> Self {
-        let (initramfs, programs) = (cluster.path("initramfs"), cluster.path("programs"));
-        make_initramfs(&initramfs);
-        // They come from this machine, with their libraries.
-        let copy = "for it in /usr/bin/fio /usr/bin/fallocate; do cp -L --parents $it $(ldd $it | grep -o '/[^ ]*') \"$0\"; done";
-        fs::create_dir(&programs).unwrap();
-        succeed(Command::new("sh").args(["-ec", copy]).arg(&programs));
-        add_to_initramfs(&initramfs, Path::new(&programs), ".");
-        let flags = [
-            "-m",
-            "768",
-            "-smp",
-            "2",
-            "-netdev",
-            "user,id=net",
-            "-device",
-            "virtio-net-pci,netdev=net,romfile=",
-        ];
-        let host = Self {
-            machine: Machine::start_task(cluster, "host", &initramfs, "nvme", &flags),
-            lines: 0,
-            paths,
-        };
-        host.finish_line();
-        host
-    }
-
-    fn begin(&mut self, line: &str) {
-        self.machine.type_in(line);
-        self.lines += 1;
-    }
-
-    #[track_caller]
-    fn finish_line(&self) {
-        let words = format!("has run {} lines", self.lines);
-        eventually(&format!("the guest {words}"), || self.machine.console().contains(&words));
-    }
-
     #[track_caller]
     fn run(&mut self, line: &str) {
-        self.begin(line);
-        self.finish_line();
+        self.shell.run(line);
     }
 
     /// Runs fio, and has the `fault` strike once that is writing.
@@ -69,11 +24,11 @@ impl Host {
     fn load_while(&mut self, what: &str, fault: impl FnOnce()) {
         let sent = |host: &Self| host.paths.iter().map(Relay::bytes_sent).sum::<usize>();
         let before = sent(self);
-        self.begin("load");
+        self.shell.begin("load");
         eventually("fio writes", || sent(self) > before + (2 << 20));
         fault();
-        self.finish_line();
-        let console = self.machine.console();
+        self.shell.finish_line();
+        let console = self.shell.machine.console();
         eprintln!("{what}: {}", console.lines().rfind(|line| line.starts_with("longest")).unwrap());
     }
 }
@@ -85,7 +40,7 @@ fn linux_loses_no_byte_over_two_nvme_paths_while_gateways_fail_and_held_up_write
     let target = &cluster.json("volume attach disk --gateway g0 --gateway g1")["nvme"];
     let [nqn, uuid] = ["nqn", "uuid"].map(|key| target[key].as_str().unwrap());
     let paths = items(&target["portals"]).iter().map(|at| Relay::to(at.as_str().unwrap().parse().unwrap()));
-    let mut host = Host::boot(&cluster, paths.collect());
+    let mut host = Host { paths: paths.collect(), shell: Shell::boot(&cluster, "fio fallocate", "") };
     let (both_paths, owner) = (format!("await_paths {}", 32 * SECTORS_PER_MIB), || {
         cluster.json("volume show disk")["owner"].take()
     });
@@ -120,5 +75,5 @@ fn linux_loses_no_byte_over_two_nvme_paths_while_gateways_fail_and_held_up_write
     host.run(&both_paths);
     cluster.run("volume grow disk --size 64MiB");
     host.run(&format!("await_paths {}; load 36M", 64 * SECTORS_PER_MIB));
-    host.machine.finish();
+    host.shell.machine.finish();
 }

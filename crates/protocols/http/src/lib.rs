@@ -1,4 +1,6 @@
 //! Lets hyper read and write one of the host's streams.
+//!
+//! It may touch streams, and knows no request.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
