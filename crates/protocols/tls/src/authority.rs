@@ -41,9 +41,15 @@ pub struct Authority {
     pub key: String,
 }
 
+/// The library's own choice is P-384, with which a handshake holds a loop several times as long. Every node has dozens at once
+/// when another has died.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 impl Authority {
     pub fn create(lifetime: Duration) -> Result<Self, AuthorityError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = dated(own_params(&key), lifetime)?.self_signed(&key)?;
         Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
     }
@@ -73,7 +79,7 @@ impl Authority {
         params.extended_key_usages =
             if certificate::is_server(role) { vec![ServerAuth, ClientAuth] } else { vec![ClientAuth] };
 
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let signed = dated(params, lifetime)?.signed_by(&key, &self.issuer()?)?;
         let credentials = Credentials {
             authorities: self.certificate.clone(),
