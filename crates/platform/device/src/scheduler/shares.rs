@@ -29,6 +29,10 @@ const MIN_DESTAGE_SHARE: f32 = 0.35;
 /// this share, as far as other background work leaves it, for so many of the device's busy seconds after each has asked.
 const HURRIED_SHARE: f32 = 0.7;
 const HURRIED_SECONDS: f32 = 5.0;
+/// That share is against a lasting load. Clients and rewarming may put it off for this many busy seconds, which is what they need
+/// after a node's loss. They earn this much of that back for each second in which neither wants the device.
+const BURST_SECONDS: f32 = 4.0;
+const BURST_EARNED: f32 = 0.25;
 
 /// The class that gets the next slice, and on what terms.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +53,7 @@ pub struct Shares {
     /// How full the journal is, from 0 to 1. The share of destaging rises with it.
     pub journal_fill: f32,
     hurried_seconds_left: f32,
+    burst_seconds_left: f32,
     grace: f32,
     owed: [f32; CLASSES.len()],
     /// What clients owe to background work as a whole. It is negative if that has had more than its share at
@@ -62,6 +67,7 @@ impl Shares {
         Self {
             journal_fill: 0.0,
             hurried_seconds_left: 0.0,
+            burst_seconds_left: BURST_SECONDS,
             grace: grace.as_secs_f32(),
             owed: [0.0; CLASSES.len()],
             owed_by_clients: 0.0,
@@ -111,8 +117,13 @@ impl Shares {
     /// Accounts for the time that the device spent on a slice.
     pub fn charge(&mut self, grant: Grant, service: Duration, waits: impl Fn(Class) -> bool) {
         let service = service.as_secs_f32();
-        self.hurried_seconds_left = (self.hurried_seconds_left - service).max(0.0);
-        let shares = self.shares(|class| class == grant.class || waits(class));
+        let is_active = |class| class == grant.class || waits(class);
+        if !self.is_in_burst(is_active) {
+            self.hurried_seconds_left = (self.hurried_seconds_left - service).max(0.0);
+        }
+        let earned = if is_for_readers(is_active) { -service } else { BURST_EARNED * service };
+        self.burst_seconds_left = (self.burst_seconds_left + earned).clamp(0.0, BURST_SECONDS);
+        let shares = self.shares(is_active);
         self.owed.iter_mut().zip(shares).for_each(|(owed, share)| *owed += share * service);
         self.owed_by_clients += shares.iter().sum::<f32>() * service;
         // The clients caused the seek of a resumed slice. Were it charged to the background work, frequent
@@ -125,6 +136,10 @@ impl Shares {
         *owed = (*owed - service).max(0.0);
         self.owed_by_clients -=
             if grant.is_guaranteed { service } else { service.min(self.owed_by_clients.max(0.0)) };
+    }
+
+    fn is_in_burst(&self, is_active: impl Fn(Class) -> bool) -> bool {
+        self.burst_seconds_left > 0.0 && is_for_readers(is_active)
     }
 
     /// Returns the share that each class is guaranteed, given which of them are active.
@@ -149,11 +164,15 @@ impl Shares {
             let excess = (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
             shares[class as usize] -= excess.min((shares[class as usize] - least).max(0.0));
         }
-        if self.hurried_seconds_left > 0.0 && is_active(Class::Background) {
+        if self.hurried_seconds_left > 0.0 && is_active(Class::Background) && !self.is_in_burst(&is_active) {
             let left = MAX_BACKGROUND_SHARE - shares.iter().sum::<f32>();
             let share = &mut shares[Class::Background as usize];
             *share = HURRIED_SHARE.min(*share + left.max(0.0));
         }
         shares
     }
+}
+
+fn is_for_readers(is_active: impl Fn(Class) -> bool) -> bool {
+    is_active(Class::Client) || is_active(Class::Warming)
 }
