@@ -50,7 +50,9 @@ impl ExtentReader {
     ) -> Result<Bytes, Failure> {
         peers.iter_mut().for_each(|peer| peer.read.promotion = None);
         let have = self.run_until_enough(peers, stripe.data()).await?;
-        let decoded = weir_erasure::rebuild(stripe, &have, lost).map_err(|_| Failure::Damaged)?;
+        let bytes = have.iter().map(|(_, slots)| slots.len()).sum();
+        let decoded = self.host().offload_if_large(bytes, move || weir_erasure::rebuild(stripe, &have, lost));
+        let decoded = decoded.await.map_err(|_| Failure::Damaged)?;
         self.ownership.cell.counters.borrow_mut().decoded_reads += 1;
         Ok(decoded)
     }
