@@ -11,6 +11,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{OptionFuture, join, ready};
 use futures::stream::FuturesUnordered;
 use weir_core::{ExtentNumber, FlashClass, Heat, NodeId};
 use weir_format::extent::{Key, Name, Subject};
@@ -27,13 +28,13 @@ use crate::map::page::FANOUT;
 
 /// These granules are rewarmed first.
 const HOT: RangeInclusive<Heat> = Heat::of_reads(3)..=Heat::HOTTEST;
-/// These follow once the spindles have time, if the substitutes' caches want them. A client that has to wait for a decode
+/// These go along with them, and in other stretches follow once the spindles have time, if the substitutes' caches want them. A client that has to wait for a decode
 /// is almost sure to be slow, while a decode in the background seldom delays anyone.
 const WARM: RangeInclusive<Heat> = Heat::of_reads(1)..=Heat::of_reads(2);
-/// This bounds the memory of one plan, to about 15 MiB if each stretch has one hot granule. Further plans follow it.
+/// This bounds the memory of one plan, to about 15 MiB if each stretch has one hot granule. There are two at once.
 const MAX_SLOTS: usize = 1 << 20;
 /// The thread goes through this many leaves of the map, and then serves clients for a moment.
-const LEAVES_BETWEEN_PAUSES: usize = 32;
+const LEAVES_BETWEEN_PAUSES: usize = 8;
 const PAUSE: Duration = Duration::from_micros(100);
 /// For this long, stretches are rewarmed in the clients' own class. Those are the hottest, for which clients would
 /// ask in a moment anyway. Any longer, and journals would fill up because their spindles are kept from destaging.
@@ -65,9 +66,13 @@ pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
         host.sleep(RESTART_TAKES).await;
     }
     let began = host.now();
-    for heats in [HOT, WARM] {
-        make_pass(&host, &readers, Wanted::Away(&away), heats, began).await;
-    }
+    let wanted = Wanted::Away(&away);
+    let mut warm_leaves = wanted_leaves(&readers, wanted);
+    // Warm slots that are noted by the time that their stretch is fetched for hot ones cost no seek.
+    let first_warm = plan(&host, &mut warm_leaves, wanted, &WARM);
+    make_pass(&host, &readers, wanted_leaves(&readers, wanted), (wanted, HOT), first_warm, began).await;
+    rewarm_in_order(&host, noted_stretches(&readers), began).await;
+    make_pass(&host, &readers, warm_leaves, (wanted, WARM), ready(()), began).await;
     drop(readers);
     follow_repairs(&host, absent, &away, began).await;
 }
@@ -93,25 +98,28 @@ async fn follow_repairs(
             rebuilt.extend(new);
             !pieces.is_empty() && is_still(Wanted::Away(away), nodes)
         });
-        let leaves =
-            make_pass(host, &readers, Wanted::Rebuilt(&rebuilt), *WARM.start()..=*HOT.end(), began).await;
+        let (wanted, heats) = (Wanted::Rebuilt(&rebuilt), *WARM.start()..=*HOT.end());
+        let leaves = make_pass(host, &readers, wanted_leaves(&readers, wanted), (wanted, heats), ready(()), began).await;
         drop(readers);
         host.sleep(BETWEEN_LOOKS.max(PAUSE_PER_LEAF * leaves)).await;
     }
 }
 
-/// Rewarms the `wanted` slots that have one of the `heats`, and returns how many leaves it went through.
-async fn make_pass(
+/// Rewarms the `wanted` slots under the `leaves` that have one of the `heats`, and returns how many leaves it went through. It does
+/// the work `beside` while it carries out its first plan.
+async fn make_pass<'a>(
     host: &Host,
-    readers: &[Rc<Reader>],
-    wanted: Wanted<'_>,
-    heats: RangeInclusive<Heat>,
+    readers: &'a [Rc<Reader>],
+    leaves: impl Iterator<Item = (&'a Reader, WantedLeaf)>,
+    (wanted, heats): (Wanted<'_>, RangeInclusive<Heat>),
+    beside: impl Future<Output = ()>,
     began: Instant,
 ) -> u32 {
-    let seen = Cell::new(0);
-    let mut leaves = wanted_leaves(readers, wanted).inspect(|_| seen.update(|seen| seen + 1)).peekable();
+    let (seen, mut beside) = (Cell::new(0), Some(beside));
+    let mut leaves = leaves.inspect(|_| seen.update(|seen| seen + 1)).peekable();
     while leaves.peek().is_some_and(|(reader, _)| is_still(wanted, &reader.ownership.cell.nodes)) {
-        rewarm_in_order(host, plan(host, readers, &mut leaves, wanted, &heats).await, began).await;
+        plan(host, &mut leaves, wanted, &heats).await;
+        join(rewarm_in_order(host, noted_stretches(readers), began), OptionFuture::from(beside.take())).await;
     }
     seen.get()
 }
@@ -187,23 +195,26 @@ fn is_still(wanted: Wanted, nodes: &Nodes) -> bool {
     !are_back && !nodes.are_overloaded()
 }
 
-/// Returns the hot stretches under the next of the `leaves`, with the most reads for a seek first.
+/// Notes the slots to rewarm under the next of the `leaves`.
 async fn plan<'a>(
     host: &Host,
-    readers: &'a [Rc<Reader>],
     leaves: impl Iterator<Item = (&'a Reader, WantedLeaf)>,
     wanted: Wanted<'_>,
     heats: &RangeInclusive<Heat>,
-) -> Vec<(&'a Reader, Stretch)> {
+) {
     let mut slots = 0;
     for (seen, (reader, leaf)) in (1usize..).zip(leaves) {
         slots += reader.note_hot_slots(&leaf, wanted, heats);
         if slots >= MAX_SLOTS || !is_still(wanted, &reader.ownership.cell.nodes) {
             break;
         } else if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
-            host.sleep(PAUSE).await;
+            host.yield_now().await;
         }
     }
+}
+
+/// Returns the stretches that have been noted, with the most reads for a seek first.
+fn noted_stretches<'a>(readers: &'a [Rc<Reader>]) -> Vec<(&'a Reader, Stretch)> {
     let of_reader = |reader: &'a Rc<Reader>| {
         let stretches = reader.extent_reader.hot_stretches().into_iter();
         stretches.map(move |(stretch, worth)| (worth, &**reader, stretch))
