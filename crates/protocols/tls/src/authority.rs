@@ -150,3 +150,18 @@ fn is_ordinary(host: &str) -> bool {
     let last_label = host.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
     ServerName::try_from(host).is_ok() && !last_label.eq_ignore_ascii_case(DOMAIN)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_authority_and_its_members_have_keys_on_the_cheaper_curve() {
+        let lifetime = Duration::from_secs(3600);
+        let authority = Authority::create(lifetime).unwrap();
+        let member = authority.issue(&Identity::new(Role::Node, "n0").unwrap(), &[], lifetime).unwrap();
+        for key in [authority.key, member.key] {
+            assert_eq!(KeyPair::from_pem(&key).unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+        }
+    }
+}

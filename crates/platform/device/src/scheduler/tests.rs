@@ -123,6 +123,29 @@ fn hurried_cleaning_gets_more_at_the_cost_of_clients_but_not_of_repair_and_only_
 }
 
 #[test]
+fn a_burst_of_reads_or_of_rewarming_goes_ahead_of_hurried_cleaning_but_a_lasting_load_does_not() {
+    for class in [Class::Client, Class::Warming] {
+        let mut bench = Bench::spindle();
+        let mut done = [class as u64, Class::Background as u64].repeat(2);
+        let mut share_in = |seconds| {
+            let (period, began, before) =
+                (Duration::from_secs(seconds), bench.now, bench.time[class as usize]);
+            while bench.now < began + period {
+                bench.scheduler.hurry_background_work();
+                for &name in &done {
+                    let bytes = if name == class as u64 { 4096 } else { 4 * MIB };
+                    bench.read_somewhere(CLASSES[name as usize], bytes, name);
+                }
+                done = bench.step();
+            }
+            (bench.time[class as usize] - before).div_duration_f32(period)
+        };
+        let [burst, _, lasting] = [3, 2, 20].map(&mut share_in);
+        assert!(burst > 0.7 && lasting < 0.35, "{class:?} {burst} {lasting}");
+    }
+}
+
+#[test]
 fn repair_takes_its_share_from_clients_and_no_more_and_seeks_once_for_each_request() {
     for (class, share) in [(Class::Repair, 0.3), (Class::UrgentRepair, 0.45)] {
         let mut bench = Bench::spindle();

@@ -99,7 +99,9 @@ async fn follow_repairs(
             !pieces.is_empty() && is_still(Wanted::Away(away), nodes)
         });
         let (wanted, heats) = (Wanted::Rebuilt(&rebuilt), *WARM.start()..=*HOT.end());
-        let leaves = make_pass(host, &readers, wanted_leaves(&readers, wanted), (wanted, heats), ready(()), began).await;
+        let leaves =
+            make_pass(host, &readers, wanted_leaves(&readers, wanted), (wanted, heats), ready(()), began)
+                .await;
         drop(readers);
         host.sleep(BETWEEN_LOOKS.max(PAUSE_PER_LEAF * leaves)).await;
     }
