@@ -118,12 +118,13 @@ impl Shares {
     pub fn charge(&mut self, grant: Grant, service: Duration, waits: impl Fn(Class) -> bool) {
         let service = service.as_secs_f32();
         let is_active = |class| class == grant.class || waits(class);
-        if !self.is_in_burst(is_active) {
+        let is_in_burst = self.burst_seconds_left > 0.0 && is_for_readers(is_active);
+        if !is_in_burst {
             self.hurried_seconds_left = (self.hurried_seconds_left - service).max(0.0);
         }
         let earned = if is_for_readers(is_active) { -service } else { BURST_EARNED * service };
         self.burst_seconds_left = (self.burst_seconds_left + earned).clamp(0.0, BURST_SECONDS);
-        let shares = self.shares(is_active);
+        let shares = if is_in_burst { self.unhurried_shares(is_active) } else { self.shares(is_active) };
         self.owed.iter_mut().zip(shares).for_each(|(owed, share)| *owed += share * service);
         self.owed_by_clients += shares.iter().sum::<f32>() * service;
         // The clients caused the seek of a resumed slice. Were it charged to the background work, frequent
@@ -138,12 +139,18 @@ impl Shares {
             if grant.is_guaranteed { service } else { service.min(self.owed_by_clients.max(0.0)) };
     }
 
-    fn is_in_burst(&self, is_active: impl Fn(Class) -> bool) -> bool {
-        self.burst_seconds_left > 0.0 && is_for_readers(is_active)
+    /// Returns the share that each class is guaranteed under a lasting load, given which of them are active.
+    pub fn shares(&self, is_active: impl Fn(Class) -> bool) -> [f32; CLASSES.len()] {
+        let mut shares = self.unhurried_shares(&is_active);
+        if self.hurried_seconds_left > 0.0 && is_active(Class::Background) {
+            let left = MAX_BACKGROUND_SHARE - shares.iter().sum::<f32>();
+            let share = &mut shares[Class::Background as usize];
+            *share = HURRIED_SHARE.min(*share + left.max(0.0));
+        }
+        shares
     }
 
-    /// Returns the share that each class is guaranteed, given which of them are active.
-    pub fn shares(&self, is_active: impl Fn(Class) -> bool) -> [f32; CLASSES.len()] {
+    fn unhurried_shares(&self, is_active: impl Fn(Class) -> bool) -> [f32; CLASSES.len()] {
         let wanted = |class| match class {
             Class::Client => 0.0,
             Class::Destage => 0.1 + 0.5 * ((self.journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
@@ -163,11 +170,6 @@ impl Shares {
         {
             let excess = (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
             shares[class as usize] -= excess.min((shares[class as usize] - least).max(0.0));
-        }
-        if self.hurried_seconds_left > 0.0 && is_active(Class::Background) && !self.is_in_burst(&is_active) {
-            let left = MAX_BACKGROUND_SHARE - shares.iter().sum::<f32>();
-            let share = &mut shares[Class::Background as usize];
-            *share = HURRIED_SHARE.min(*share + left.max(0.0));
         }
         shares
     }
