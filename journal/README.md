@@ -69,6 +69,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 ## Nodes
 
+- [after-a-loss](after-a-loss.md): the slow reads after the main job's loss, traced one by one. Most waited for processors, and not for decodes
 - [bulk-work-in-nodes](bulk-work-in-nodes.md): a thread for jobs, bulk bytes off the store's thread, appends that waited for compaction, and 4 GB/s from one node
 - [busy-gateways](busy-gateways.md): when threads split and pause, and keeping their turns short
 - [cache-misses](cache-misses.md): warm memory, nodes that do not preempt their gateways, and where the goals for speed stand

@@ -48,7 +48,7 @@ The third build then ran at 0.5 and 0.7 for 20 s each, with no further loss. It 
 
 1. **Merges fill the processors at 0.5.** Where nothing had to be merged, that rate took 22 cores and had 0.02% of slow reads. With merges of 680 MiB/s it took 27, and with a repair too, 28. Those two figures had the last row of the next table.
 2. **Bytes.** For each that guests write, spindles get 6.8 and flash 4.8. Merges move 1.9, which [is their floor](cheaper-merges.md#the-planner-is-at-its-floor) in this room. Nearly all of the log is destaged before its flush, which is 3 of the 6.8 and not needed.
-3. **The second of the loss has about 14% of slow reads,** which is over a quarter of all that may be slow in 50 s. In a later run, nine tenths of the slow reads' time after the loss was in decoding.
+3. **The second of the loss has about 14% of slow reads,** which is over a quarter of all that may be slow in 50 s. In a later run, nine tenths of the slow reads' time after the loss was in decoding, but [few of their number](after-a-loss.md).
 4. **Single loops are 70% busy at 0.5,** and a large node's is 85% busy at 0.7. Such a node does not lend its connections, since that needs a machine that is under 60% busy.
 5. **The roles' own code is flat.** A gateway with real requests is [within 1.4 times the floor](waiting-for-memory.md#the-budget-beside-the-floor) for its traffic, and a node [within twice](reads-on-borrowed-threads.md#the-main-job).
 
@@ -73,9 +73,9 @@ Earlier pauses save an eighth, but only while cores are not short, and they make
 
 ## What to do next
 
-1. Trace the first seconds after the loss, which decide whether any rate passes.
+1. Leave more cores idle after the loss. [Its trace](after-a-loss.md) shows that most slow reads wait for one, and that other pauses do not help.
 2. Keep the log on flash until its flush. [The budget for waiting logs](cheaper-merges.md#what-is-open) lies above the fill at which nodes destage.
-3. Try earlier and longer pauses, and lending from 55% on, in windows with different seeds.
+3. Try lending from 55% on, in windows with different seeds.
 
 ## The first build with sorted runs
 

@@ -95,7 +95,7 @@ This is the detail behind [the manual's page](../docs/design/flash.md), as it st
    stretches of 1 MiB of a piece, since each stretch takes one seek.
 2. It asks each stretch's **substitute** to cache them. The substitute is the node of the next copy or, for a stripe, one of
    its other nodes, which decodes the blocks.
-3. The stretches that save the most reads for a seek go first, and blocks that were read only once or twice go last. If a
+3. The stretches that save the most reads for a seek go first, and blocks that were read only once or twice go along with them, or else last. If a
    client's read gets to a stretch first, it has the whole stretch cached.
 
 For the first 150 ms this work has the priority of clients. After that it waits behind destaging and repair.
