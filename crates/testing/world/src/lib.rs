@@ -197,7 +197,12 @@ impl World {
 
     /// Returns the machines to which this one has connections open that it made.
     pub fn callees_of(&self, name: &str) -> BTreeSet<String> {
-        self.net.callees_of(&self.full(name))
+        self.net.callees_of(&self.full(name)).into_iter().collect()
+    }
+
+    /// Returns how many connections are open that this machine has made.
+    pub fn connections_made_by(&self, name: &str) -> usize {
+        self.net.callees_of(&self.full(name)).len()
     }
 
     /// Resets every connection of a machine, losing some of what was on its way.

@@ -200,7 +200,8 @@ impl Net {
         self.open_connections().iter().for_each(|connection| connection.reset_if_on(machine));
     }
 
-    pub fn callees_of(&self, machine: &str) -> BTreeSet<String> {
+    /// Names the far end of each open connection that the machine has made.
+    pub fn callees_of(&self, machine: &str) -> Vec<String> {
         self.open_connections().iter().filter_map(|connection| connection.callee_of(machine)).collect()
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 
+use futures::future::{join, join_all};
 use weir_commands::admin::{ExtentReport, GetStatus, ListVolumes};
 use weir_commands::directory::{ChangeVolumes, GetVolumeList};
 use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
@@ -55,6 +56,35 @@ fn without_the_directory_guests_go_on_reconnect_and_migrate() {
         cluster.attach(volume, gateway).write(0..4);
         cluster.read_back(volume, gateway);
     }
+}
+
+/// Returns the most connections that a gateway has open while so many clients wait for a directory and cells that are silent.
+fn connections_while_all_is_silent(clients: usize) -> usize {
+    let (cluster, _) = cells::<3>(1);
+    let controllers = (0..3).flat_map(|cell| cluster.shape.controllers_of(cell));
+    let silent = Vec::from_iter(controllers.chain([Directory(0)]));
+    silent.iter().for_each(|&machine| cluster.process(machine).pause());
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    let connect = async |nth| {
+        let client = weir_nbd::Client::connect(&host, &address, &format!("v{}", nth % 3)).await.unwrap();
+        client.read(0, 4096).await.unwrap()
+    };
+    let watch = async {
+        let mut most = 0;
+        for _ in 0..30 {
+            host.sleep(SECOND / 10).await;
+            most = cluster.world.connections_made_by(&Gateway(0).to_string()).max(most);
+        }
+        silent.iter().for_each(|&machine| cluster.process(machine).resume());
+        most
+    };
+    cluster.wait("the clients", join(watch, join_all((0..clients).map(connect)))).0
+}
+
+#[test]
+fn clients_that_wait_for_slow_controllers_cost_those_no_connections_of_their_own() {
+    let [for_three, for_sixty] = [3, 60].map(connections_while_all_is_silent);
+    assert!(for_sixty <= 2 * for_three, "{for_three} connections for 3 clients, and {for_sixty} for 60");
 }
 
 #[test]
