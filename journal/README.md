@@ -138,6 +138,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [busy-leader](busy-leader.md): why standbys deposed a busy leader, why reconnecting collapsed, and where the leader's time goes
 - [cells](cells.md): growing past one controller
 - [cold-starts](cold-starts.md): why a cell waits for absent nodes or an operator's word after a blackout, and what that costs
+- [connection-storms](connection-storms.md): why slow controllers on 1,000 machines stayed slow, and what is still open
 - [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared
 - [credit](credit.md): gateways open extents by themselves while no controller answers
 - [csi](csi.md): how Kubernetes gets volumes, when a node loses one, what may be formatted, and what has been run

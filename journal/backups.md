@@ -82,6 +82,22 @@ So both aims are still missed. Beside a backup and a restore of 1 GiB, guests wi
 We tried doubling the share each second until guests first feel it, in the commit "Double the shipments' share until guests first feel it". Scattered changes rose to 29 MiB/s in one run of a debug build.
 But the simulated guest's p99 rose to 10.3 ms, and a real one's writes to 11.9 ms beside a restore, so it was taken back. The unpaced read is bound by seeks, and only reading in the log's order would leave room for both.
 
+**Most of the scattered changes' time was spent sparing a guest that had gone.** Of 77 MiB, 17 took the first 2 s, and the rest 0.7 s. A guest now counts only while it is connected, which gave 83 to 106 MiB/s in four runs, against 20.
+Beside a guest that stays, the pace is as before.
+
+**A restore is bound by journals of 20 MiB,** which status showed to be full. An extent of 16 MiB does not fit beside the last, so it arrives at the speed of one spindle. We tried shorter extents for streams, on twelve quiet cores.
+The second restore runs beside the flushes of the first.
+
+| A stream's extent | First restore, MiB/s | Second |
+|---|---|---|
+| The cell's largest, as it is | 201, 220 | 161, 175 |
+| A half of that | 286 | 205 |
+| A quarter | 318 to 334 | 182 to 227 |
+| A quarter, from a tenth of a stream's speed on | 352, 364 | 245, 225 |
+| An eighth, likewise | 366, 367 | 226, 226 |
+
+None meets the aim both times. A node of true size has a journal of a gibibyte or more, where this would change nothing, so it was left out. A restore that wrote sorted runs itself would need neither journals nor flushes.
+
 ## What remains
 
 - A deletion reads every table of its family. With thousands of clones of one template and a deletion for each backup, that grows with the square. It has not been measured.

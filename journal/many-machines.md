@@ -329,3 +329,12 @@ The question is whether connections, heartbeats and the directory stay flat when
 There the 1,000 nodes have 16 gateways, talk through Unix sockets, and cannot be partitioned. On 250 machines there were a quarter as many gateways.
 
 We expect an operation to cost within a tenth of what it costs on 64 of the same machines, so long as each gateway keeps to one cell. With every gateway in every cell we expect control traffic to grow about sevenfold.
+
+**The run did not answer that for a cluster as it is meant to be deployed.** [The figures](scale-runs.md#1000-machines) are of a fourth start, after [storms of connections](connection-storms.md) had ended the first three.
+
+It used the commit "Keep an idle node under 20 MiB again" before its rebase, in the profile `quick`, which had just passed `thousand`. It took 441 core-hours with its rehearsal, and 11 of its 26 minutes went into starting the VMs.
+
+- **The rehearsals were too small.** They had 18 gateways for a cell, and the storm needed 58. They also ran on VMs that had their hosts to themselves, we suppose.
+- **We wasted one more start by our own mistake.** Its script did not end the processes of the one before.
+- **So the last start had under three minutes.** The faults came 10 to 25 s later than planned, and the records of the cells that they hit were fetched while loads were still running.
+- A phase with every gateway in every cell had been prepared, and was not run.

@@ -219,6 +219,40 @@ Both times, none of some 50,000 extents had two pieces on one machine, or one on
 holds on 1,000 machines is an extrapolation. With gateways kept to their cell, a cell there would have 125 of them, as each had on the 125 VMs.
 Otherwise it would have up to 1,000, and control traffic for each node, which was 1.1 kB/s with 31 gateways and 2.5 with 250, would reach about 7 on a straight line.
 
+## 1,000 machines
+
+Each VM had one core. Three of each cell had etcd, and three of each cluster the directory's. Every other had a node in memory, a gateway without a read cache, and eight volumes of 2 MiB in its own cell.
+The load was 200 op/s of 4 KiB for each, 70% reads, with a skew of 1 among volumes and among blocks. There were eight racks in a cell, and no TLS. The echo was UDP, to each other machine of the cell in turn.
+
+The small clusters had three controllers and three directory processes. The large one had one controller for each cell and one directory, which its gateways did not use. [The story](many-machines.md#1000-machines) says why.
+
+| | Six clusters of 64 | One of 1,000 |
+|---|---|---|
+| Nodes with records | 348 | 957 of 973 |
+| Measured | 33 s, from 15 s into the load | 23 s, from 12 s into it |
+| Op/s | 69,600, all that was offered | 170,000 |
+| µs for an operation: gateways, nodes | 308, 286 | 394, 339 |
+| The same, for the 384 machines of the six clusters | | 390, 344 |
+| Controllers, etcd, directory | 20, 49, 3.5 | 12, 11, 0 |
+| Nodes and gateways together, from the cheapest cluster or cell to the dearest | 581 to 620 | 600 to 907 |
+| The busiest controller: share of a core, connections | 18%, 359 | 30%, 614 |
+| Messages to the controllers, and bytes both ways, for each node and second | 11, 33 kB | 8.3, 35 kB |
+| Files open in the median gateway and node | 180, 218 | 260, 274 |
+| Reads over 10 ms, echoes over 10 ms | 3.8%, 2.3% | 11.9%, 5.1% |
+| At the median gateway: read p99, write p99 | 14, 24 ms | 40, 352 ms |
+| Time withheld by the hosts | 2.3% | 3.5%, and 10% in the dearest cell |
+
+**An operation cost 24% more, against a goal of 10%,** or 14% with all processes. A cell had twice as many nodes, all 1,000 VMs were busy and not 384, and some guests were still filling their volumes. We cannot say how much each of those explains.
+In the following minute, 3 to 4% of reads were slow in the cells without a fault, beside 2 to 3% of echoes.
+
+- No answer was wrong, in 12.5 million blocks. Cells 0, 3, 5 and 7 were read back whole. The loads of the other four had not all ended, so **their last answers are unchecked.**
+- In cells 1 and 4, 32 fills stalled for up to 40 s and gave up, before any fault. Some of their controllers' or etcd's machines had been overwhelmed minutes before. It was not traced.
+- **A node of cell 1 was destroyed.** Of 87 MiB, 2 were still degraded 9 s after status had noticed, and none after 26 s. It had stated 17.
+- **A rack of cell 2 was destroyed,** with 15 nodes and a member of etcd. Repair began, and then up to 20 more nodes were suspect or lost at a time. After 45 s, 2.4 GB were degraded, and nearly all reads were slow.
+  Half of the echoes were slow or lost too. The VMs' network reported missing links for 65 machines of cells 1 and 2 afterwards, so we do not know whether repair overloaded it, or it failed by itself.
+- **Cell 3 was cut off** for about the last 15 s of its load, and its guests did not notice. Cell 4 was split in halves at the same time, and had not been joined again when the records ended.
+- Status for the whole cluster, with 7,784 volumes, took 4.4 s. Creating a cell's 976 volumes took 0.4 to 1.1 s.
+
 ## 1,024 nodes on 64 machines, overloaded
 
 250 VMs could not be had again, so this stands in for a repeat. It has a quarter of the gateways, and is not the same test. Each of 64 four-core VMs is a failure domain with
