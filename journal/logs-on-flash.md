@@ -91,6 +91,9 @@ With nothing merged at all it would still take over 90%. [Without the stand-ins'
 `fills_that_outrun_their_flushes_…` failed with two or more seeds of six. A volume whose writes had waited for room for half a second seemed to rest. Its keeper then wanted the log to end before the next flush,
 and waited a second for that, in vain. So the volumes that most needed room stopped making it. A log with queued records is now flushed as it is.
 
+That left one seed of fourteen, with 1.2 s. Room for new blocks goes to whoever asks first, and the log that had waited longest asked least often: every 80 ms, against 5 to 40.
+For its first second it now asks every 20 ms. With both changes, 36 seeds of 36 pass. A queue at the controller would be fairer, but it would have overwrites wait for another volume's turn.
+
 ## Refusals that took a minute
 
 `compressible` showed stalls of 76 and 68 s. The first is no wait: the load counts the time without a write that succeeded, and each was refused within 2 s.

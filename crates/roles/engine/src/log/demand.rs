@@ -13,6 +13,10 @@ use super::state::LogState;
 
 /// This is the pause after an opening that was refused, or whose extent took nothing.
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(5), longest: Duration::from_millis(80) };
+/// Room for new blocks goes to whoever asks first once a flush has freed it. So for this many retries, the pause stays as short as
+/// that of the logs which have only begun to wait.
+const EAGER_RETRIES: u32 = 50;
+const EAGER_PAUSE: Duration = Duration::from_millis(20);
 /// While openings are slow, this many more slots are asked for than are queued. A checkpoint goes ahead of queued
 /// writes, and would otherwise leave the last of them waiting for a second opening.
 const ROOM_FOR_A_CHECKPOINT: u32 = 32;
@@ -73,6 +77,8 @@ impl<C: Copies> Demand<'_, C> {
         // The first move after a failure is made at once.
         let retries = log.refusals().max(log.failures().saturating_sub(1));
         let delay = retries.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
+        let is_eager = purpose == Purpose::Growth && retries <= EAGER_RETRIES;
+        let delay = if is_eager { delay.min(EAGER_PAUSE) } else { delay };
         Some(Request { delay, purpose, ..self.for_writes(gc + trims + writes) })
     }
 
