@@ -66,7 +66,7 @@ A volume's deletion takes no snapshot along but the passing ones, since deleted 
 
 The skipped capabilities are lists of volumes, attribute classes, health, groups, `GetSnapshot`, topology for snapshots, read-only attachments, a limit on volumes for each node, and a node's description by the controller.
 
-An independent check ran two controller plugins through 69 lives of claims, with 3,400 doubled or abandoned calls and 58 faults, and found nothing. It only read the node plugin.
+An independent check ran two controller plugins through 115 lives of claims, with about 5,500 calls, some doubled or abandoned, and 97 faults. It found nothing, and 46 of those lives came after the last change. It only read the node plugin.
 The suite has nine tests, four of them in the guest. Together they take 45 s and about 130 s of processor time on a busy machine. The new crate took 3% of one incremental rebuild of Weir's own crates.
 
 ## What has not been tried
