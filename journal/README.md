@@ -183,6 +183,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
+- [last-check-of-0.4.0](last-check-of-0.4.0.md): the older bugs' scripts, upgrades, the last fixes, and recorded clients under faults on the last builds
 - [open-at-0.3.1](open-at-0.3.1.md): leads that nobody has confirmed
 - [open-at-0.4.0](open-at-0.4.0.md): seeds that fail, outside checks whose scenes have changed, and what is still to be built
 - [outside-checks](outside-checks.md): the outside checks of the fixes since 0.3.0
