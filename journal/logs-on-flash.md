@@ -63,6 +63,9 @@ Garbage was allowed four fifths of the spare room, and on average held about 85%
 The rest is there for bursts, and those of many volumes even out. So the share now rises from 0.8 at 16 volumes to 0.9 at 32, and beside a repair to 0.95.
 The plan for a loss keeps 0.8. A cell thus meets its loss with room to fill during the repair, when cores are shortest. That combination was not measured by itself.
 
+**At first that held in every cell, which was a mistake.** `flash-wear` has 48 volumes and room for nearly as much garbage as data. Its writers ran out of room, with a p99 of 274 and 303 ms where the build before had 31 beside it.
+Merges are cheap there anyway. So the gain is now whole only while the spare room is under a quarter of the live data, as in the main job, and is gone at a half.
+
 ## Tried, and not kept
 
 Each was a few lines, and none was committed.

@@ -31,6 +31,8 @@ const LEAST_AND_MOST_LAST_SHARE: (f32, f32) = (0.08, 0.9);
 const LEAST_CROWDING: f32 = 0.01;
 /// The bursts of more volumes than this even out, so garbage may take up to half of the room that it otherwise leaves for them.
 const FEW_VOLUMES: f64 = 16.0;
+/// With this much spare room it takes none of that, since merges are cheap anyway.
+const AMPLE_SPARE_PER_LIVE_BYTE: f64 = 0.5;
 /// Garbage leaves room for this many outputs, unless that is over half of the spare room.
 const OUTPUTS_BESIDE_GARBAGE: u64 = 4;
 
@@ -114,7 +116,6 @@ impl SpaceAccounts {
         let log_bytes = extents.open_raw_bytes();
         let suspect_bytes = at_risk_bytes(nodes);
         let mut is_tight = volumes.copies_in_use().any(|copies| self.level(copies).is_tight());
-        let share_for_bursts = share_for_bursts(volumes.heads());
         let mut rooms = SmallVec::<[_; 2]>::new();
         for copies in volumes.copies_in_use() {
             let level = self.level(copies);
@@ -130,6 +131,7 @@ impl SpaceAccounts {
             let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
             let spare_bytes = reachable_bytes.saturating_sub(kept_bytes);
             let beside_bytes = raw(OUTPUTS_BESIDE_GARBAGE * level.victim_bytes).min(spare_bytes / 2);
+            let share_for_bursts = share_for_bursts(volumes.heads(), spare_bytes, live_bytes);
             let leaving = |share: f64, least_bytes: u64| {
                 let bytes = ((share * spare_bytes as f64) as u64).max(least_bytes);
                 ((spare_bytes - bytes) as f64 / allowance::GARBAGE_SHARE) as u64
@@ -162,8 +164,9 @@ impl SpaceAccounts {
 }
 
 /// Returns the share of the spare room that garbage leaves free.
-fn share_for_bursts(volumes: usize) -> f64 {
-    (1.0 - allowance::GARBAGE_SHARE) * (FEW_VOLUMES / volumes as f64).clamp(0.5, 1.0)
+fn share_for_bursts(volumes: usize, spare_bytes: u64, live_bytes: u64) -> f64 {
+    let ampleness = spare_bytes as f64 / live_bytes.max(1) as f64 / AMPLE_SPARE_PER_LIVE_BYTE;
+    (1.0 - allowance::GARBAGE_SHARE) * (FEW_VOLUMES / volumes as f64).max(ampleness).clamp(0.5, 1.0)
 }
 
 /// Returns the capacity of the suspect nodes. None of them counts if they are many, since that is probably the network.
@@ -172,4 +175,15 @@ fn at_risk_bytes(nodes: &Membership) -> u64 {
     let (count, bytes) = suspects
         .fold((0, 0), |(count, bytes), (_, node)| (count + 1, bytes + node.record.profile.usable_bytes));
     if 3 * count > nodes.ids().count() { 0 } else { bytes }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn garbage_takes_room_from_bursts_only_among_many_volumes_and_where_it_has_little() {
+        let percent = |(volumes, spare_bytes)| (100.0 * share_for_bursts(volumes, spare_bytes, 100)).round();
+        assert_eq!([(57, 20), (16, 20), (57, 50), (0, 0)].map(percent), [10.0, 20.0, 20.0, 20.0]);
+    }
 }
