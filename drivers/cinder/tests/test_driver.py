@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import unittest
 import uuid
 from pathlib import Path
 
@@ -66,6 +67,11 @@ class DriverTest(DriverCase):
             with back.open("rb") as file:
                 self.assertTrue(file.read(8 << 20) == image.read_bytes())
             self.assertEqual(back.stat().st_size, GIB)
+
+    @unittest.expectedFailure
+    def test_nova_is_told_that_blocks_have_4_kib(self) -> None:
+        data = self.driver.initialize_connection(self.create(), {"host": "g1.example.net"})["data"]
+        self.assertEqual((data.get("logical_block_size"), data.get("physical_block_size")), ("512", "4096"))
 
     def test_a_host_is_given_two_portals_that_listen_and_the_same_again_when_it_asks_again(self) -> None:
         volume = self.create()
