@@ -459,6 +459,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A tenant's admin passed its quota by rolling back](bugs/rollback-passes-quota.md)
 - [`recover --without` before the finish barred going back](bugs/roster-before-the-finish.md)
 - [After a blackout, status asked for a node that was running to be brought back](bugs/running-node-blamed.md)
+- [A stripe stayed unreadable although its former pieces had all of it](bugs/salvage-without-targets.md)
 - [A seal was lost with the store, and cleaned blocks with it](bugs/seal-lost-with-the-store.md)
 - [A second restore was refused as a rollback (M13)](bugs/second-restore.md)
 - [Hosts of a shared volume wait, or are dropped](bugs/shared-hosts-wait.md)

@@ -27,8 +27,8 @@ Independent tests of the last fixes, at e0e66f8a and 8cbe69bd, left these by rea
 
 ## Seeds that fail at 76906900
 
-Of about 6,760 new seeds, these 8 failed, and only one has been traced. Five of the six that were replayed at 4f884d3a pass there, which may only show that the schedule has changed.
-When 410004877 stopped, status named lost blocks of a snapshot, with several nodes away. Whether those come back was not checked. `weir-sim seed` replays each.
+Of about 6,760 new seeds, these 8 failed. [Their causes](#their-causes) were sought later. Five of the six that were replayed at 4f884d3a pass there, which may only show that the schedule has changed.
+When 410004877 stopped, status named lost blocks of a snapshot, with several nodes away. `weir-sim seed` replays each.
 
 | Seed | Failure |
 |---|---|
@@ -44,3 +44,16 @@ When 410004877 stopped, status named lost blocks of a snapshot, with several nod
 At d3e1ea94 only 410009496 still fails, since [the store is lost just after a failover](bugs/waits-in-an-outage.md#open-a-store-that-is-lost-just-after-a-failover). The other seven pass, which again may only show a new schedule.
 We swept 337 new seeds there: 101 with `--outages`, 60 with `--commands`, 50 with `--bad-sectors`, 46 with `--snapshots` and 80 plain ones. At the rate above, that is too few to expect even one failure.
 Seed 524000001 of `--snapshots` failed in the simulator itself, which took it for a bug that a gateway ended a handshake just after a rollback. It now connects again.
+
+### Their causes
+
+The other seven were replayed for 0.4.0 in a build of 76906900, where each failed as before. To call them waits was wrong for the first.
+
+| Seed | What its log shows | Now |
+|---|---|---|
+| 410004877 | [A stripe stayed unreadable although its former pieces had all of it](bugs/salvage-without-targets.md) | Mended, with a test |
+| 410008274 | A node's spindles were replaced, and the takeovers that ended their open pieces came 0.9 s before a blackout. That destroyed the other node of a volume with two copies, which then waited for `weir volume accept-loss` | That fits [the gap after a spindle with open pieces](bugs/guessed-log-end.md#a-power-cut-just-after-a-missing-spindle-was-given-up), which is mended and has tests |
+| 410005085 | Two of four nodes were lost, a third had bad sectors, and a blackout followed. The store waited for a destroyed recorder, whose `weir node forget` was refused for its last copies | [That needs `weir metadata dismiss`](bugs/forget-and-validation-wait-for-each-other.md), which the simulated operator did not give. A scenario does |
+| 410008559 | A blackout put an old store back, and erased two of five recorders. The recovery waited for their copies, and status named them and the command | The simulated operator gave no such word then. A wait for empty nodes is now a stated limit. Why three copies were not enough was not established |
+| 410007180 | One of four nodes was lost, and another's flash had failed, so it took no appends. A trim with three copies was refused | That is the stated limit for trims. The checker counts only lost nodes, and is unchanged |
+| 410005083, 410006741 | The controllers were lost again 1.0 and 0.4 s after an outage had ended, while the gateway's used credit was being replaced. A read of a volume that this gateway wrote began to wait 1.8 and 1.0 s later | **Not traced further.** The wait of writes at that moment is a known issue, but no log says what the reads waited for |

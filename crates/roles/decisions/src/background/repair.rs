@@ -262,7 +262,8 @@ impl Repairs {
         let readable =
             layout.pieces().iter().filter(|&&piece| env.nodes.may_be_readable(env.cx.now, piece)).count();
         let only_moves = self.pending.get(&id).is_some_and(|it| !it.lone_moves(env.nodes, layout).is_empty());
-        if readable < layout.scheme().data_pieces() && !only_moves {
+        let is_salvage = || env.jobs.must_salvage(env.nodes, id, &env.extents[&id]);
+        if readable < layout.scheme().data_pieces() && !only_moves && !is_salvage() {
             Some("because too few of its pieces are in reach".into())
         } else {
             let lacks_cross_check =

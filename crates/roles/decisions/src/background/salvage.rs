@@ -252,7 +252,13 @@ impl Salvages {
             return None;
         }
         let (absent, present): (Vec<&Piece>, Vec<_>) = pieces.iter().partition(is_absent);
-        let is_possible = present.len() >= needed && present.iter().all(|piece| nodes[piece.node].is_up());
+        // A salvage that lacked targets has left a layout with fewer pieces than the former one, which may outlast it.
+        let is_enough = |former: &Former| {
+            let readable = former.layout.pieces().iter().filter(|&&piece| self.can_read(nodes, piece));
+            readable.count() >= former.layout.scheme().data_pieces()
+        };
+        let is_possible = (present.len() >= needed || formers_of(extent).iter().any(is_enough))
+            && present.iter().all(|piece| nodes[piece.node].is_up());
         is_possible.then(|| absent.iter().map(|piece| piece.id).collect())
     }
 

@@ -506,6 +506,33 @@ fn a_stripe_with_a_lost_slot_is_narrowed_when_too_few_domains_are_left() {
     }
 }
 
+/// There is a target for only one of the two absent pieces, so the salvage leaves a piece of its new layout unwritten.
+#[test]
+fn a_stripe_that_was_salvaged_without_enough_nodes_comes_back_from_its_former_pieces() {
+    for checks_jobs in [false, true] {
+        let cluster = Cluster::new(1, Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(7) });
+        let policy = Policy::with_usual_stripe(3).unwrap();
+        let disk = settled(&cluster, policy);
+        let (before, away) = (cluster.first_extent_nodes(), damage(&cluster, &disk, policy));
+        // The stripe would be narrowed a moment later.
+        for _ in (0..30_000).take_while(|_| cluster.first_extent_nodes() == before) {
+            cluster.world.run_for(SECOND / 1000);
+        }
+        let after = cluster.first_extent_nodes();
+        assert_eq!(
+            after.iter().filter(|node| away.contains(node)).count(),
+            1,
+            "{before:?} has become {after:?}"
+        );
+
+        [before[0], before[3]].into_iter().for_each(|node| cluster.process(Node(node)).crash());
+        away.iter().for_each(|&node| cluster.ensure_running(Node(node)));
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(disk.unreadable(), NONE);
+        until_whole(&cluster);
+    }
+}
+
 #[test]
 fn a_deleted_volume_that_is_kept_gets_its_lost_block_back() {
     let cluster = Cluster::new(1, Shape { keep_deleted: 3600 * SECOND, ..Shape::roomy(10) });
