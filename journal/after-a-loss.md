@@ -29,8 +29,8 @@ The changes were measured together, so each row gives the figure that only its o
 | Cause | Change | Before | After |
 |---|---|---|---|
 | **Nodes first call each other after a loss,** twice for each pair and direction, and each handshake checks two signatures on a loop. The keys were meant to be P-256, and the library's default had made them P-384 | New keys are P-256 | The curve took about 0.8 of a core for 0.4 s, among 11 nodes. In the first quarter of a second 544 and 394 reads were slow without a spindle | Its largest function is a quarter of a core for 0.15 s, among 15 nodes. 126 such reads |
-| **Hurried merges left clients 15% of a spindle, and rewarming 2%.** That share was meant against a backup, and a loss makes every cell crowded | It yields to clients and rewarming for 4 s of a spindle's time, which they then earn back | From 2 to 5 s the median decode for a client took 150 to 280 ms, and a tenth over 370 to 970. Gateways gave up on some, and decoded them again | 23 ms, and a tenth over 80 to 90 |
-| **Nearly every stretch was decoded twice,** for its hot slots and later for its warm ones | The warm ones are planned while the hottest are fetched, and go along | The two plans had 754 and 688 stretches, or 810 and 706. From 2 to 10 s clients had 94 and 106 slow decodes of warm blocks | 68. The whole rewarming ended no sooner, after 10 s |
+| **Hurried merges left clients 15% of a spindle, and rewarming 2%.** That share was meant against a backup, and holds in any crowded cell | It yields to clients and rewarming for 4 s of a spindle's time, which they then earn back | From 2 to 5 s the median decode for a client took 150 to 280 ms, and a tenth over 370 to 970. Gateways gave up on some, and decoded them again | 23 ms, and a tenth over 80 to 90 |
+| **Nearly every stretch was decoded twice,** for its hot slots and later for its warm ones | The warm ones are planned while the hottest are fetched, and go along | The two plans had 754 and 688 stretches, or 810 and 706. From 2 to 10 s clients had 94 and 106 slow decodes of warm blocks | 68. The last thread ended after 13 s, and not 16 |
 | A merge's reads of a lost piece were decoded on the volume's thread, and a plan held that thread for 32 leaves | The first is handed off, and the second yields after 8 | | Not measured |
 
 The quarter went from 2.5 and 3.2% of slow reads after the loss to 0.77%. Much of that is the quieter machine: before the loss it had 0.49 and 0.73%, and then 0.23.
