@@ -72,6 +72,20 @@ Rewarming and the merges that follow a loss add three to four cores for 5 s, and
 
 None was kept. The last deserves another run, together with a repair that yields to full cores.
 
+## The other outside checks
+
+These ran on 12 cores of a machine whose other 20 were overloaded, with the changes above and without the read cache. Each ran once, and `flash-classes` twice. `long-rebuild` and `all-at-once` did not run.
+
+| Check | Result |
+|---|---|
+| `replay` | Passes on all three traces, with 0.89, 0.94 and 0.18 times the yardstick's slow reads |
+| `neighbours` | Passes, with a write p99 of 7.9 ms |
+| `flash-classes` | **Fails** with 5.9% after the loss in a release build, and 0.95% before it. The first run had 5% before it too. Slow reads go on after the healing |
+| `quarter-peak` | **Fails** with 1.2% before the loss, 7.0% in the next 20 s and 1.2% after that, and a write p99 of 40 ms. The second of the loss had 45%. It is not traced, and 12 cores may well be too few |
+
+`flash-classes` calls a read slow after 1.9 ms. It had 2,900 such reads after the loss, and the nodes counted 1,159 misses, of which 258 decodes explain about 1,000. So most of them met no spindle.
+Whether that is the busy machine or the product is not known.
+
 ## What is open
 
 - **Credentials that exist keep their P-384 keys.** Renewed ones are P-256, but their authority's signature is not. Handshakes still run on the loops, and their number grows with the cell. They should be made ahead, or elsewhere.

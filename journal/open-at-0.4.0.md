@@ -35,9 +35,9 @@ These ran once at 2c9a07b0, in the profile `quick`, on a machine that did nothin
 |---|---|
 | `thousand` | Has passed since [idle nodes take less memory](idle-memory.md) |
 | `flash` and `late-node`, without the read cache | Pass |
-| `flash-classes` | **Fails** its limit of 2% of slow reads after the loss |
-| `neighbours` | **Fails** with a write p99 of 10.4 ms, against 10 |
-| `quarter-peak` | **Fails** on slow reads in the 20 s after the loss, and with a write p99 of 77 ms. It passed at b22fb960, with a whole machine and a release build. This is not traced |
+| `flash-classes` | **Fails** its limit of 2% of slow reads after the loss, and [did so again later](after-a-loss.md#the-other-outside-checks) |
+| `neighbours` | **Fails** with a write p99 of 10.4 ms, against 10. [A later build passed once](after-a-loss.md#the-other-outside-checks), with 7.9 |
+| `quarter-peak` | **Fails** on slow reads in the 20 s after the loss, and with a write p99 of 77 ms. It passed at b22fb960, with a whole machine and a release build. This is not traced, and [a later build failed on 12 cores](after-a-loss.md#the-other-outside-checks) |
 | `backup.py` | **Fails** only its limit on [restores](backups.md#speeds), with 175 to 220 MiB/s against 250 |
 | `compressible` and `stolen-disk.py` | Pass. In the first, writes that were refused in the end had waited for up to 76 s |
 
