@@ -26,7 +26,7 @@ With eight volumes on each of 973 gateways, that is up to 15,000 connections a s
 | Ask the cells ever more seldom | Guests would wait longer whenever the directory is down |
 | Keep connections to every cell open | Each controller would hold one for every gateway of the cluster, for good |
 
-`clients_that_wait_for_slow_controllers_cost_those_no_connections_of_their_own` guards it. Before, 3 clients had 16 connections open there, and 60 had 187. **It has not been tried on machines,** and the simulator has no processor time, so it cannot show the collapse itself.
+`clients_that_wait_for_slow_controllers_cost_those_no_connections_of_their_own` guards it. Before, 3 clients had 16 connections open there, and 60 had 187. The simulator has no processor time, so it cannot show the collapse itself.
 
 ## What is open
 
@@ -35,3 +35,19 @@ With eight volumes on each of 973 gateways, that is up to 15,000 connections a s
 - A controller accepts connections until it has no files left, though most of their callers have given up.
 - Each gateway visits one other cell every second, on a new connection. That is about 110 visits a second for a cell of any large cluster.
 - Most of the control traffic is the large pings, by our estimate. It was 2.6 kB/s for each node before those.
+
+## On 64 machines again
+
+The question is whether that one change lets 64 one-core machines start with guests waiting, which no simulator or shared machine can show. The old and the new build start in turn on the same VMs.
+
+**It does.** In the last three starts all controllers were also paused for 8 s, from 2 s after their start. The new build was eeea3c71, which has other changes too. Every guest that was served was read back, and no answer was wrong.
+
+| Build | Pause | Guests served, of 58 | The last after | Most files open at a controller |
+|---|---|---|---|---|
+| Old | None | All | 14 s | 8,940 |
+| New | None | All | 7 s | 415 |
+| Old | 8 s | **None** in the 40 s that they waited | | 20,000, and still over 18,000 at the end |
+| New | 8 s | All | 18 s | 1,701 |
+| New | 8 s | All | 17 s | 2,059 |
+
+So searches for other paths still raise a paused controller's connections fivefold, but these went away again. 1,000 machines were not tried again. This took 7 core-hours.

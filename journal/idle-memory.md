@@ -23,7 +23,7 @@ These are nodes of twelve stand-in spindles, 14 s after their start, in the prof
 **Only the last two changes free memory,** about 3.5 MiB for each node. The program's pages are in the kernel's cache once, however many processes map them. The first two make a process count what it uses.
 
 `thousand` then passed with 17.7 GiB in all, and 2.2 cores as before. Builds filled the machine meanwhile, so it ran at a raised priority, and 0.95% of its reads were slow against a limit of 1%.
-A busy gateway still had all 40 MiB of its code in huge pages. Half a minute after 20,000 op/s, nodes were at 20.6 to 21.6 MiB, of which 7.3 to 8.1 were their own.
+A busy gateway still had all 40 MiB of its code in huge pages. Half a minute after 20,000 op/s, nodes were at 20.6 to 21.6 MiB, of which 7.3 to 8.1 were their own. In a release build, sixteen nodes had 16.6 to 18.0 MiB after their start, and **19.3 to 23.2** after that load, so the promise is still missed there.
 
 ## What was not done
 

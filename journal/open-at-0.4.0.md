@@ -38,7 +38,7 @@ These ran once at 2c9a07b0, in the profile `quick`, on a machine that did nothin
 | `flash-classes` | **Fails** its limit of 2% of slow reads after the loss, and [did so again later](after-a-loss.md#the-other-outside-checks) |
 | `neighbours` | **Fails** with a write p99 of 10.4 ms, against 10. [A later build passed once](after-a-loss.md#the-other-outside-checks), with 7.9 |
 | `quarter-peak` | **Fails** on slow reads in the 20 s after the loss, and with a write p99 of 77 ms. It passed at b22fb960, with a whole machine and a release build. This is not traced, and [a later build failed on 12 cores](after-a-loss.md#the-other-outside-checks) |
-| `backup.py` | **Fails** only its limit on [restores](backups.md#speeds), with 175 to 220 MiB/s against 250 |
+| `backup.py` | **Fails** only its limit on [restores](backups.md#speeds), with 207 and 187 MiB/s against 250 in a release build |
 | `compressible` and `stolen-disk.py` | Pass. In the first, writes that were refused in the end had waited for up to 76 s |
 
 `full-cell` [last carried its rate](merge-turns.md#turns-and-what-failed-on-the-way) with a write p99 of 8 to 9 ms.
@@ -76,5 +76,5 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 - [`garbage-and-loss`, `skew-striped` at 95% and the spindles' time for a MiB written](cheaper-merges.md#what-is-open) miss their aims. `scripts/aged-main-job` last missed its read p99, with 22 ms.
 - The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.
 - Running guests do not [move between cells](moves.md#what-remains). The [CSI driver](csi.md#what-has-not-been-tried) has not run with KubeVirt.
-- [The run on 1,000 machines](scale-runs.md#1000-machines) should be repeated with three controllers for each cell, once [the storms of connections](connection-storms.md#what-is-open) are wholly mended. It also left stalled fills and a rack's loss untraced.
+- [The run on 1,000 machines](scale-runs.md#1000-machines) should be repeated with three controllers for each cell, now that the main cause of [its storms of connections](connection-storms.md) is mended. It also left stalled fills and a rack's loss untraced.
 - Three of the stops in the known issues were to be fixed and are not: a move between threads before an outage, the stop of a shared volume's owner, and a link that turns slow.
