@@ -16,7 +16,7 @@ The first four were in bd80021f, and came from checking dd549610. None needed a 
 | 2 | **A purge was confirmed, and the volume was still kept** | The same, for a volume that had been deleted since | 2 of 2 | The same |
 | 3 | **A volume's deletion was confirmed, and it lived on** | Its identifier from 17 moves before | 2 of 2 | The same |
 | 4 | A repeated deletion failed after 17 s. dd549610 had weakened the promise to allow that | An unrelated cell that was down | 1 of 1 | The same. Only a volume that has moved now needs other cells |
-| 5 | **A full cell refused all overwrites for good,** with every node up and nothing degraded | Two of its eight nodes were lost for 8 to 12 s, and returned | 3 of 3 at 41313385, and 1 of 1 each at bd80021f and in 0.3.1 | **Open** |
+| 5 | **A full cell refused all overwrites for good,** with every node up and nothing degraded | Two of its eight nodes were lost for 8 to 12 s, and returned | 3 of 3 at 41313385, and 1 of 1 each at bd80021f, at eeea3c71 and in 0.3.1 | **Open** |
 | 6 | A volume's overwrites were refused, although they were no larger | A neighbour in a full cell came to compress worse, with 256 writes in flight | 1 of 5 at 41313385. Before 44d4759c, 1 of 1 | **Open** |
 
 What dd549610 had set out to mend held: renames, namesakes, rollbacks, undeletions and restarts after a move, and 15,000 deletions that raced with 45 moves.
@@ -25,7 +25,7 @@ What dd549610 had set out to mend held: renames, namesakes, rollbacks, undeletio
 
 1. Start four nodes of 300 MiB and four of 200, with `--rebuild-after 4s` and `--encode-after 2s`. Fill them with noise until 20 MiB are free.
 2. Overwrite a volume of 96 MiB at random. Kill two of the small nodes for 10 s, and start them again.
-3. After 500 to 1,500 further overwrites, the next waits for a minute, and from then on all get ENOSPC.
+3. After 500 to 1,500 further overwrites, the next waits for a minute, and from then on all get ENOSPC. Deleting the other volume ends that.
 
 The repair has filled the six other nodes, to 87 and 96%, and the two that return are left at under half. In the recorded run the controller refused 6,681 outputs of flushes and merges, while its own figure was 19 MB of free room, and 122 MiB were garbage.
 So that figure and the placement disagree, and nothing was rebalanced. The cause has not been traced further. Status blames too few nodes.
@@ -123,6 +123,7 @@ The recording clients keep every request and its answer, and a checker judges ea
 | 41313385 | 34 volumes with every kind of client, credentials and a nearly full cell | 980,000 | 58 | Held |
 | 41313385 | An upgrade with credentials on the new curve, which 0.3.1 also read | 270,000 | 29 | Held |
 | 41313385 | Four nodes, slow and killed, whose power cuts took back 124,000 sectors | 40,000 | 53 | Held |
+| eeea3c71 | As the first | 410,000 | 43 | Held |
 
 Thirty of [the audit's](../audit/README.md) trials that had not run on this release did so at bd80021f, for 40 s each, and 47 of its promises held in them. Three broke P20 at [stated limits](../docs/reference/promises.md#limits):
 `full-snapshots-3` trims parts of shared blocks, and `small-3` and `outage-3` trim without enough failure domains.
@@ -137,6 +138,8 @@ Thirty of [the audit's](../audit/README.md) trials that had not run on this rele
 | b9c1f9b8, disks of two identities | Blackouts after which two to seven nodes had another's flash or an old one, mostly with the store erased | Reads waited, and were right once the flash was back. Lingering spindles were not tried |
 | 44d4759c, swollen volumes | The sixth find's scene | Better, but not mended |
 | bbb68009, the CSI driver | 115 claims went through their lives, in 5,700 calls of which many were doubled or given up, and 97 faults | Held |
+| cc829209, shared lookups | 40 clients kept connecting by name and by anchor through 10 pauses and kills of the directory, cells and a gateway | 4,497 reads were right, and no volume was denied |
+| 09a2d945, b74fb1c9 and 13f439b7 | **Only read.** No build with them was ready in time | Nothing found |
 | The changes to decoding, rewarming, garbage, sending and the order of nodes to avoid | Read, and in the runs of 41313385 | Nothing found |
 
 ## Changed tests
@@ -156,3 +159,4 @@ Thirty of [the audit's](../audit/README.md) trials that had not run on this rele
 - The CSI driver's node plugin, which was only read, and Kubernetes itself.
 - Two cells under the recording clients during an upgrade. `try-upgrade` reads its load back, but has no faults beyond its restarts and a blackout.
 - Imports under faults.
+- Any build after eeea3c71.
