@@ -1,7 +1,7 @@
 # What small requests still cost, why large writes had slowed, and a stall on four nodes
 <!-- Nodes: the budget of `peak-from-nodes`, records that were logged in every segment, pauses and lending as they are, and the two causes of slower large writes -->
 
-The aim was that `peak-from-nodes` carries its 300,000 op/s at 55 µs each. **It is missed, and no change here comes near it.** Large writes over NBD are level with 0.3.1 again while cores are free, and the stall is mended.
+The aim was that `peak-from-nodes` carries its 300,000 op/s at 55 µs each. **It is missed, and no change here comes near it.** Two causes of slower large writes are mended, but [not all of the gap](#beside-031). The stall is mended.
 
 ## How we measured
 
@@ -113,23 +113,27 @@ Reads of 1 MiB kept under half of the cores busy, and did not change.
 
 ## Beside 0.3.1
 
-Both were release builds, of 1f80aa91 and 0d27416d. The NBD columns are `peers/compare` on twelve cores, in **one pair of runs** where it makes three, for lack of time.
-NVMe/TCP is `weir bench` on one volume and six nodes, as the ratio of the medians of three runs in turn. It had twenty cores that other work kept **full**, and equal runs differed up to twofold.
+Both were release builds, of 1f80aa91 and 0d27416d. The NBD columns are `peers/compare` on twelve cores, in **two pairs of runs** where it makes three, for lack of time. Each pair had new cells.
+NVMe/TCP is `weir bench` at random addresses, on one volume and six nodes, as the ratio of the medians of three runs in turn. Its column had twenty cores that other work kept **full**, and equal runs differed up to twofold.
 
 | | 0.3.1 | 0.4.0 | Times better | Goal | NVMe/TCP on a full machine |
 |---|---|---|---|---|---|
-| 4 KiB, op/s | 204,000 | 158,000 | **0.77** | 1.6 | |
-| The same, for each core | 23,400 | 20,800 | **0.89** | 1.6 | |
-| Real sizes, op/s | 83,300 | 74,800 | **0.90** | 1.7 | |
-| Read p99 at 100,000 op/s, ms | 7.0 | 7.2 | **0.97** | 2 | |
-| One volume: 4 KiB, op/s | 70,100 | 92,100 | **1.31** | 1.6 | 0.89 |
-| One volume: reads of 1 MiB, MiB/s | 1,645 | 1,629 | **0.99** | 1.6 | 0.82 |
-| One volume: writes of 1 MiB, MiB/s | 1,195 | 1,172 | **0.98** | 1.7 | 0.58 |
-| A lone read, ms | 0.118 | 0.136 | **0.87** | 1.3 | 0.63 |
-| A lone write, ms | 0.106 | 0.109 | 0.97 | 1 | 0.51 |
+| 4 KiB, thousands of op/s | 204, 225 | 158, 175 | **0.77, 0.78** | 1.6 | |
+| The same, for each core | 23.4, 24.9 | 20.8, 24.3 | **0.89, 0.97** | 1.6 | |
+| Real sizes, thousands of op/s | 83, 84 | 75, 102 | **0.90, 1.21** | 1.7 | |
+| Read p99 at 100,000 op/s, ms | 7.0, 5.4 | 7.2, 10.5 | **0.97, 0.52** | 2 | |
+| One volume: 4 KiB, thousands of op/s | 70, 94 | 92, 49 | **1.31, 0.52** | 1.6 | 0.89 |
+| One volume: reads of 1 MiB, MiB/s | 1,645, 1,728 | 1,629, 1,815 | **0.99, 1.05** | 1.6 | 0.82 |
+| One volume: writes of 1 MiB, MiB/s | 1,195, 1,387 | 1,172, 677 | **0.98, 0.49** | 1.7 | 0.58 |
+| A lone read, ms | 0.118, 0.106 | 0.136, 0.115 | **0.87, 0.92** | 1.3 | 0.63 |
+| A lone write, ms | 0.106, 0.089 | 0.109, 0.152 | 0.97, **0.59** | 1 | 0.51 |
 
-So only the lone write meets its goal, and eight busy volumes get less than in 0.3.1. That has not been traced. They used 7.6 of the cores against 8.7, so they also wait more.
+So no goal is met in both pairs, and eight busy volumes get a fifth less than in 0.3.1, on seven eighths of the cores or less. That has not been traced.
+Nor has the second pair's fall in every load of one volume that writes. Flushes and merges after the earlier loads may be its cause, or the machine's other work.
 On a full machine this release by design neither polls nor hands off a lone stream's sends, which may explain the last column.
+
+**Large writes are thus only partly mended.** On the twelve free cores, NVMe/TCP at random addresses wrote 914, 851 and 792 MiB/s against 1,127, 1,172 and 1,091, which is 0.76. It had been 0.63.
+*Stream* writes in order. Random writes may leave more to flush and merge, which is the next thing to look at.
 
 **The goals beside the floor.** The skeleton, which has these messages and no logic, did 2.0 times 0.3.1's small requests and 1.7 times its real sizes. So those goals leave Weir's own code a fifth of the time and none of it, where it takes over half and about a third.
 The skeleton's p99 was 1.3 times better, its reads of 1 MiB 1.1 times and its writes 1.0 times, so nothing shows those three goals to be possible. Two thirds of a stream's time here is the kernel's sockets and files.
