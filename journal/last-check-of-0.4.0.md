@@ -124,6 +124,7 @@ The recording clients keep every request and its answer, and a checker judges ea
 | 41313385 | An upgrade with credentials on the new curve, which 0.3.1 also read | 270,000 | 29 | Held |
 | 41313385 | Four nodes, slow and killed, whose power cuts took back 124,000 sectors | 40,000 | 53 | Held |
 | eeea3c71 | As the first | 410,000 | 43 | Held |
+| 304e1816 with b74fb1c9 | The same, but shorter, and without blackouts and freezes | 200,000 | 30 | Held |
 
 Thirty of [the audit's](../audit/README.md) trials that had not run on this release did so at bd80021f, for 40 s each, and 47 of its promises held in them. Three broke P20 at [stated limits](../docs/reference/promises.md#limits):
 `full-snapshots-3` trims parts of shared blocks, and `small-3` and `outage-3` trim without enough failure domains.
@@ -139,7 +140,8 @@ Thirty of [the audit's](../audit/README.md) trials that had not run on this rele
 | 44d4759c, swollen volumes | The sixth find's scene | Better, but not mended |
 | bbb68009, the CSI driver | 115 claims went through their lives, in 5,700 calls of which many were doubled or given up, and 97 faults | Held |
 | cc829209, shared lookups | 40 clients kept connecting by name and by anchor through 10 pauses and kills of the directory, cells and a gateway | 4,497 reads were right, and no volume was denied |
-| 09a2d945, b74fb1c9 and 13f439b7 | **Only read.** No build with them was ready in time | Nothing found |
+| 09a2d945 and b74fb1c9 | Read, and in the last run. The salvage's own scene was not set with real processes | Nothing found |
+| 13f439b7 | **Only read.** No build with it was ready in time | Nothing found |
 | The changes to decoding, rewarming, garbage, sending and the order of nodes to avoid | Read, and in the runs of 41313385 | Nothing found |
 
 ## Changed tests
@@ -148,6 +150,7 @@ Thirty of [the audit's](../audit/README.md) trials that had not run on this rele
 |---|---|
 | `any_harm_to_any_object_…` | As strict. For a damaged table it demands the same error from the command, no volume, and a whole one after the mending |
 | `hundreds_of_trickling_pieces_…` | The same load, limit and other assertions. It bounds the mean of four seeds, and no longer any single run, so it is a little less strict about that |
+| `clones_take_all_the_space_…` | Stricter about the promise, since eight seeds must take the offer and keep the upper limit and the headroom. **Less strict about the margin beyond it,** whose floor falls from 25 slots to 20 for all but one seed |
 | `a_log_that_needs_a_late_node_…` | Stricter, since the dead node now has most room. It is new in this release |
 | `the_records_of_idle_pieces_…` | It went with the change that it tested, which was reverted |
 | The two in `spare_blocks` and `heap_pages`, and that of `code_pages` | The same claims about the new interfaces. The second now passes its own limit on time |
@@ -159,4 +162,4 @@ Thirty of [the audit's](../audit/README.md) trials that had not run on this rele
 - The CSI driver's node plugin, which was only read, and Kubernetes itself.
 - Two cells under the recording clients during an upgrade. `try-upgrade` reads its load back, but has no faults beyond its restarts and a blackout.
 - Imports under faults.
-- Any build after eeea3c71.
+- 13f439b7, and whatever followed this entry.
