@@ -17,3 +17,4 @@ It no longer lets in a client that has closed its connection before the end of i
 **Rejected.** The leader could refuse repeats that are older than an eviction. It would have to store that, or forget it at a failover, while the gateway knows of each entry anyway.
 
 **The tests** are `an_eviction_ends_for_good_a_use_that_could_not_be_saved` and `a_client_that_gives_up_during_its_handshake_leaves_no_use`.
+Both fail without the fix. The second at first let the client's close race with the end of its handshake, and so failed with 4 seeds of 12. A gateway must count such a client as absent, so the close now arrives first.

@@ -347,6 +347,8 @@ fn a_client_that_gives_up_during_its_handshake_leaves_no_use() {
     cluster.process(Gateway(1)).pause();
     let address = Gateway(0).nbd_address();
     assert!(cluster.world.try_block_on(SECOND, Client::in_the_clear(&host, &address, "disk")).is_none());
+    // A close that crosses the handshake's last reply cannot be told from one that follows it.
+    cluster.world.run_for(SECOND / 10);
     cluster.heal();
     drop(owner);
     cluster.world.run_for(20 * SECOND);
