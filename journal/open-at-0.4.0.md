@@ -5,7 +5,19 @@
 
 ## Seeds
 
-Of 1,713 new seeds of twenty kinds, on builds from 59874ecb to 4e6b21a4, these two ended in a wait. No checker reported a lost write or a wrong byte. The goal was 10,000, for which the machine had no time.
+The last sweep ran 480 new seeds of 21 kinds, and none failed. Of those, 318 ran at c1def48e, and 162 at 41313385 with the change of b74fb1c9. The goal of 10,000 is missed, since builds took nearly all of the machine.
+
+| Seeds of each | Kinds |
+|---|---|
+| 48 | `--upgraded`, which converts |
+| 36 | The plain kind, `--snapshots`, `--commands` |
+| 30 | `--moves`, `--hydration`, `--resting` |
+| 24 | `--tiny-blocks`, `--nvme`, `--keys` |
+| 18 | `--cells`, `--beyond`, `--lifelike`, `--mirrors`, `--crowded`, `--signed-late` |
+| 12 | `--checked`, `--backups`, `--outages`, `--bad-sectors` |
+| 6 | `--promised-room`. None was of `--full` |
+
+Before that, of 1,713 new seeds of twenty kinds, on builds from 59874ecb to 4e6b21a4, these two ended in a wait. No checker reported a lost write or a wrong byte.
 Over a third were of the cheap kinds `--full`, `--beyond`, `--promised-room`, `--backups` and `--mirrors`, so the rate cannot be compared with earlier ones.
 
 | Seed | Failure | What its log shows |
@@ -77,4 +89,6 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 - The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.
 - Running guests do not [move between cells](moves.md#what-remains). The [CSI driver](csi.md#what-has-not-been-tried) has not run with KubeVirt.
 - [The run on 1,000 machines](scale-runs.md#1000-machines) should be repeated with three controllers for each cell, now that the main cause of [its storms of connections](connection-storms.md) is mended. It also left stalled fills and a rack's loss untraced.
-- Three of the stops in the known issues were to be fixed and are not: a move between threads before an outage, the stop of a shared volume's owner, and a link that turns slow.
+- Three of the stops in the known issues were to be fixed and are not: a move between threads before an outage, the stop of a shared volume's owner, and a link that turns slow. Each has its expected failure.
+  To keep the epoch would not be enough for the first, since the old thread's last seal and checkpoint need a controller too.
+- Nova is not told that blocks have 4 KiB. Two keys in the connection's data would do that, but they change the disk of a running guest at its next migration, which could not be tried.
