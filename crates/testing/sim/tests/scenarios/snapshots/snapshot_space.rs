@@ -51,11 +51,11 @@ fn deleting_each_snapshot_in_turn_frees_what_the_list_said() {
     cluster.verify_snapshot(&last, 1);
 }
 
-#[test]
-fn clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf() {
+/// Fills a cell through twenty clones in turn, and returns how many slots each has taken beyond the offer.
+fn slots_beyond_the_offer(seed: u64) -> u64 {
     const LEAVES: u32 = 8;
     const BLOCKS: u32 = LEAVES * 256;
-    let cluster = Cluster::new(1, Shape { max_extent_slots: 32, ..Shape::of_mebibytes(&[16; 5]) });
+    let cluster = Cluster::new(seed, Shape { max_extent_slots: 32, ..Shape::of_mebibytes(&[16; 5]) });
     let template = cluster.create_volume("template", BLOCKS, Policy::new(3, None).unwrap(), false);
     let guest = cluster.attach(&template, 0);
     (0..BLOCKS).map(|turn| turn * 997 % BLOCKS).for_each(|block| guest.write(block..block + 1));
@@ -68,10 +68,22 @@ fn clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf() 
     let blocks = (0..256).flat_map(|place| (0..LEAVES).map(move |leaf| leaf * 256 + place));
     let writes = blocks.flat_map(|block| guests.iter().map(move |guest| guest.try_write(block..block + 1)));
     let taken = writes.take_while(|outcome| *outcome == Outcome::Done).count() as u64 * BLOCK;
-    // The offer leaves about 30 slots for garbage in each clone, and these have overwritten nothing. An index takes 5.
-    let expected = offered + 25 * BLOCK * clones.len() as u64;
-    assert!((expected..expected * 5 / 4).contains(&taken), "took {taken} of {offered}");
+    let slot_in_each = BLOCK * clones.len() as u64;
+    let most = (offered + UNUSED_SLOTS * slot_in_each) * 5 / 4;
+    assert!((offered..most).contains(&taken), "seed {seed} took {taken} of {offered}");
     cluster.check_headroom();
+    (taken - offered) / slot_in_each
+}
+
+/// The offer leaves about 30 slots for garbage in each clone, and these have overwritten nothing. An index takes 5.
+const UNUSED_SLOTS: u64 = 25;
+
+/// All clones fill their first extents together. In some schedules that round ends the fill, a few slots early.
+#[test]
+fn clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf() {
+    let beyond = Vec::from_iter((1..=8).map(slots_beyond_the_offer));
+    assert!(beyond.iter().all(|&slots| slots >= 20), "{beyond:?}");
+    assert!(beyond.iter().any(|&slots| slots >= UNUSED_SLOTS), "{beyond:?}");
 }
 
 #[test]
