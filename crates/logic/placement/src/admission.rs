@@ -153,10 +153,18 @@ impl SpaceMap {
             Ok(nodes) => nodes,
             // On a nearly full cluster, the freest domains may be just those that too many extents already
             // share.
-            Err(refusal) => wasteful
-                .into_iter()
-                .find(|taking| admit(&Headroom::new(self, WhatIf { taking, ..base })).is_ok())
-                .ok_or(refusal)?,
+            Err(refusal) => {
+                // Nodes that return after a repair are the freest, and yet wider extents may need all their room for a rebuild.
+                let are_needed = matches!(refusal, Refusal::NoHeadroom { .. })
+                    && now.deficit_bytes() == 0
+                    && now.bytes().level(width) >= piece_bytes.into();
+                let most_left_out = if are_needed { MAX_DRAWS } else { 0 };
+                wasteful
+                    .into_iter()
+                    .chain((1..=most_left_out).map_while(|left_out| candidates.freest_but(left_out)))
+                    .find(|taking| admit(&Headroom::new(self, WhatIf { taking, ..base })).is_ok())
+                    .ok_or(refusal)?
+            }
         };
         nodes.shuffle(rng);
         Ok(nodes)

@@ -66,7 +66,13 @@ impl Candidates {
     }
 
     pub fn freest(&self) -> Nodes {
-        self.domains[..self.width].iter().map(|domain| self.nodes[domain.nodes.start].0).collect()
+        self.freest_but(0).expect("there are enough domains")
+    }
+
+    /// Returns the freest once so many have been left out, if enough are left.
+    pub fn freest_but(&self, left_out: usize) -> Option<Nodes> {
+        let domains = self.domains.get(left_out..left_out + self.width)?;
+        Some(domains.iter().map(|domain| self.nodes[domain.nodes.start].0).collect())
     }
 
     /// Returns a weight for each domain. None is more than one `width`th of their sum.

@@ -11,6 +11,7 @@ mod metadata_room;
 mod narrowing;
 mod promised_room;
 mod reservations;
+mod returned_nodes;
 mod runs;
 mod shared_fragments;
 mod swelling;

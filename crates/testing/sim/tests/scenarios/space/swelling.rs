@@ -1,7 +1,7 @@
 //! A full cell whose data comes to compress worse takes the overwrites that are no larger, and only those.
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use weir_nbd::{Client, ClientError, Errno};
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape, noise};
@@ -28,7 +28,7 @@ fn is_taken(cluster: &Cluster, client: &Client, offset: u64, data: Bytes) -> boo
 }
 
 /// Returns a full cell, and the clients of an image that compresses well and of a volume with so many random chunks.
-fn full_cell() -> (Cluster, Client, Client, u64) {
+fn full_cell(image_random_bytes: usize) -> (Cluster, Client, Client, u64) {
     let shape = Shape { throttle: false, encode_after: SECOND, ..Shape::of_mebibytes(&[32; 4]) };
     let cluster = Cluster::new(1, Shape { max_extent_slots: 64, ..shape });
     for name in ["image", "filler"] {
@@ -38,7 +38,7 @@ fn full_cell() -> (Cluster, Client, Client, u64) {
     let write = |client, nth: u64, random_bytes| {
         is_taken(&cluster, client, nth * CHUNK_BYTES, chunk_with(random_bytes))
     };
-    assert!((0..IMAGE_CHUNKS).all(|nth| write(&image, nth, 1024)));
+    assert!((0..IMAGE_CHUNKS).all(|nth| write(&image, nth, image_random_bytes)));
     cluster.world.run_for(20 * SECOND);
     let filled = (0..).take_while(|&nth| write(&filler, nth, 4096)).count() as u64;
     cluster.world.run_for(20 * SECOND);
@@ -47,7 +47,7 @@ fn full_cell() -> (Cluster, Client, Client, u64) {
 
 #[test]
 fn a_deep_queue_of_larger_overwrites_is_answered_in_seconds_and_leaves_other_volumes_their_room() {
-    let (cluster, image, filler, filled) = full_cell();
+    let (cluster, image, filler, filled) = full_cell(1024);
     let began = cluster.world.host().now();
     let writes = (0..IMAGE_CHUNKS).map(|nth| image.write(nth * CHUNK_BYTES, chunk_with(4096)));
     let outcomes = cluster.world.block_on(join_all(writes));
@@ -61,7 +61,7 @@ fn a_deep_queue_of_larger_overwrites_is_answered_in_seconds_and_leaves_other_vol
 
 #[test]
 fn a_volume_that_has_swollen_in_a_full_cell_is_refused_only_the_overwrites_that_are_larger() {
-    let (cluster, image, filler, filled) = full_cell();
+    let (cluster, image, filler, filled) = full_cell(1024);
     let write = |client, nth: u64, random_bytes| {
         is_taken(&cluster, client, nth * CHUNK_BYTES, chunk_with(random_bytes))
     };
@@ -87,4 +87,19 @@ fn a_volume_that_has_swollen_in_a_full_cell_is_refused_only_the_overwrites_that_
     cluster.world.run_for(30 * SECOND);
     assert!(write(&later_owner, last - 3, 4096));
     assert!(!cluster.status().warns(WarningCode::CompressesWorse));
+}
+
+#[test]
+#[should_panic(expected = "the neighbour was refused")]
+fn a_neighbour_is_never_refused_while_a_volume_swells_manyfold_at_a_deep_queue() {
+    let (cluster, image, filler, filled) = full_cell(64);
+    let swelling = join_all((0..IMAGE_CHUNKS).map(|nth| image.write(nth * CHUNK_BYTES, chunk_with(4096))));
+    let overwriting = async {
+        for nth in 0..filled {
+            let outcome = filler.write(nth * CHUNK_BYTES, chunk_with(4096)).await;
+            assert!(outcome.is_ok(), "the neighbour was refused");
+            cluster.world.host().sleep(SECOND / 50).await;
+        }
+    };
+    cluster.world.block_on(join(swelling, overwriting));
 }
