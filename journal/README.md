@@ -445,6 +445,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
+- [Nodes that returned after a repair stopped all overwrites](bugs/returned-nodes-stop-overwrites.md)
 - [A snapshot's merge could drop a lost page of its map that had returned](bugs/returned-page-of-a-snapshot.md)
 - [A disk that came back empty counted as whole](bugs/returning-disks.md)
 - [A detach with `if_unused` took the disk of a guest that was coming back](bugs/returning-guest-is-detached.md)

@@ -16,7 +16,7 @@ The first four were in bd80021f, and came from checking dd549610. None needed a 
 | 2 | **A purge was confirmed, and the volume was still kept** | The same, for a volume that had been deleted since | 2 of 2 | The same |
 | 3 | **A volume's deletion was confirmed, and it lived on** | Its identifier from 17 moves before | 2 of 2 | The same |
 | 4 | A repeated deletion failed after 17 s. dd549610 had weakened the promise to allow that | An unrelated cell that was down | 1 of 1 | The same. Only a volume that has moved now needs other cells |
-| 5 | **A full cell refused all overwrites for good,** with every node up and nothing degraded | Two of its eight nodes were lost for 8 to 12 s, and returned | 3 of 3 at 41313385, and 1 of 1 each at bd80021f, at eeea3c71 and in 0.3.1 | **Open** |
+| 5 | **A full cell refused all overwrites for good,** with every node up and nothing degraded | Two of its eight nodes were lost for 8 to 12 s, and returned | 3 of 3 at 41313385, and 1 of 1 each at bd80021f, at eeea3c71 and in 0.3.1 | [Mended](bugs/returned-nodes-stop-overwrites.md) |
 | 6 | A volume's overwrites were refused, although they were no larger | A neighbour in a full cell came to compress worse, with 256 writes in flight | 1 of 5 at 41313385. Before 44d4759c, 1 of 1 | **Open** |
 
 What dd549610 had set out to mend held: renames, namesakes, rollbacks, undeletions and restarts after a move, and 15,000 deletions that raced with 45 moves.

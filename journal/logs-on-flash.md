@@ -103,7 +103,24 @@ For its first second it now asks every 20 ms. With both changes, 36 seeds of 36 
 
 The second was real, and broke a promise. A volume that compresses worse is held up until its flushes have shown whether it has swollen. All that queued up meanwhile then went in unweighed, which was enough to take a small cell down to its GC reserve.
 There every volume's overwrites waited for a minute, and were refused. In a full cell a queued overwrite now comes back when the verdict arrives, and is weighed like any later one.
-`a_deep_queue_of_larger_overwrites_…` fails without that.
+`a_deep_queue_of_larger_overwrites_…` fails without that, and the scenario's longest stall there is now 5 s.
+
+**It is only half mended.** What a volume writes before it is held up can still take the neighbours' room, if its data had compressed manyfold. `a_neighbour_is_never_refused_…` is expected to fail. We have not traced it further.
+
+## The outside checks
+
+Each ran once, in the profile `quick`, on the code of 09a2d945. The machine was overloaded, and only the first four had twelve cores that nothing else was given.
+
+| Check | Result |
+|---|---|
+| `scripts/aged-main-job` | Passes, with a read p99 of 7.1 ms, a write p99 of 10.5 and a longest wait of 663 |
+| `full-cell` | Passes, with a write p99 of 4.3 ms |
+| `one-large-volume`, beside that | **Fails** with a write p99 of 121 ms, against 20. It carried its rate, with no stall over 41 ms. This is not traced |
+| `flash-wear` | [Failed](#more-room-for-garbage) on its write p99. After 13f439b7 it passes with 5.5 ms, in a build for tests |
+| `snapshots`, `skew`, `encode-race`, `compressible` and `aged-scan.py` | Pass. The first scan of an aged volume costs 13.8 ms for each MiB |
+| `skew-striped` | Passes, with 91.5% of the bound |
+| `wide-volumes.py` | Keeps its limits on reads of nodes and spindles. **Fails** on slow reads, with 1.6 and 4.2%, on cores that others had filled |
+| `one-stream.py` | Not run |
 
 ## Replaced tests
 

@@ -51,9 +51,9 @@ These ran once at 2c9a07b0, in the profile `quick`, on a machine that did nothin
 | `neighbours` | **Fails** with a write p99 of 10.4 ms, against 10. [A later build passed once](after-a-loss.md#the-other-outside-checks), with 7.9 |
 | `quarter-peak` | **Fails** on slow reads in the 20 s after the loss, and with a write p99 of 77 ms. It passed at b22fb960, with a whole machine and a release build. This is not traced, and [a later build failed on 12 cores](after-a-loss.md#the-other-outside-checks) |
 | `backup.py` | **Fails** only its limit on [restores](backups.md#speeds), with 207 and 187 MiB/s against 250 in a release build |
-| `compressible` and `stolen-disk.py` | Pass. In the first, writes that were refused in the end had waited for up to 76 s |
+| `compressible` and `stolen-disk.py` | Pass. The first's [long waits](logs-on-flash.md#refusals-that-took-a-minute) have since been mended |
 
-`full-cell` [last carried its rate](merge-turns.md#turns-and-what-failed-on-the-way) with a write p99 of 8 to 9 ms.
+The checks of old and full cells [ran later](logs-on-flash.md#the-outside-checks). `one-large-volume` and `wide-volumes.py` missed their limits on latency there.
 
 At 73e3ece4, `snapshots` and the scripts of S10 and S11 pass. With the changes of 59874ecb, in the profile `quick`, so do `power-loss`, `one-writer`, and `lose-the-store` in all six ways with the word given in advance.
 So do the scripts of L7, L15's rename, L17 to L20, and S1 to S5, with their controls. These can no longer set their scenes:
@@ -69,7 +69,7 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 
 ## Leads
 
-- Two scenarios hold only for some seeds. At 59874ecb, `fills_that_outrun_their_flushes_are_slowed_and_never_stalled` failed with 4 of 7, and `a_hundred_clones_on_sixteen_gateways…` with 1 of 9. Their own seeds were among those.
+- At 59874ecb, `a_hundred_clones_on_sixteen_gateways…` failed with 1 of 9 seeds.
 - `a_repair_through_narrow_links…` fails with one seed of four, and `quiet_volumes_stay_quick_beside_random_floods` has little margin.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.
@@ -85,7 +85,7 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 
 - [`real-peak`](real-peak.md) has passed at no rate with a release build, and that entry has the next steps. The run at full size has not been repeated since [its table](where-the-time-goes.md).
 - Requests still have [their own tasks](waiting-for-memory.md), and [nodes have no shards](reads-on-borrowed-threads.md). `peak-from-nodes` is [not carried](cost-of-small-requests.md).
-- [`garbage-and-loss`, `skew-striped` at 95% and the spindles' time for a MiB written](cheaper-merges.md#what-is-open) miss their aims. `scripts/aged-main-job` last missed its read p99, with 22 ms.
+- [`garbage-and-loss`](logs-on-flash.md#garbage-and-loss), [`skew-striped` at 95%](cheaper-merges.md#what-is-open) and [the spindles' time for a MiB written](logs-on-flash.md#writes-of-17-kib) miss their aims.
 - The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.
 - Running guests do not [move between cells](moves.md#what-remains). The [CSI driver](csi.md#what-has-not-been-tried) has not run with KubeVirt.
 - [The run on 1,000 machines](scale-runs.md#1000-machines) should be repeated with three controllers for each cell, now that the main cause of [its storms of connections](connection-storms.md) is mended. It also left stalled fills and a rack's loss untraced.
