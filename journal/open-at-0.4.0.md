@@ -49,7 +49,7 @@ These ran once at 2c9a07b0, in the profile `quick`, on a machine that did nothin
 | `flash` and `late-node`, without the read cache | Pass |
 | `flash-classes` | **Fails** its limit of 2% of slow reads after the loss, and [did so again later](after-a-loss.md#the-other-outside-checks) |
 | `neighbours` | **Fails** with a write p99 of 10.4 ms, against 10. [A later build passed once](after-a-loss.md#the-other-outside-checks), with 7.9 |
-| `quarter-peak` | **Fails** on slow reads in the 20 s after the loss, and with a write p99 of 77 ms. It passed at b22fb960, with a whole machine and a release build. This is not traced, and [a later build failed on 12 cores](after-a-loss.md#the-other-outside-checks) |
+| `quarter-peak` | **Fails** narrowly. A release build of about bb154906, on 32 cores with other work beside it, had 1.06% of slow reads in the 20 s after the loss, against 1, and met all other limits. The second of the loss had 3.7%, and the repair about 0.9. It passed at b22fb960, and failed by far on [12](after-a-loss.md#the-other-outside-checks) and 16 cores |
 | `backup.py` | **Fails** only its limit on [restores](backups.md#speeds), with 207 and 187 MiB/s against 250 in a release build |
 | `compressible` and `stolen-disk.py` | Pass. The first's [long waits](logs-on-flash.md#refusals-that-took-a-minute) have since been mended |
 
@@ -65,11 +65,13 @@ So do the scripts of L7, L15's rename, L17 to L20, and S1 to S5, with their cont
 | L4 | It needs a cell that an earlier release has begun, so it passes without showing anything, and its control stops | `real::old_gateways` runs its scenes beside 0.3.1. [An earlier copy](replaced-tests-0.4.0.md) passed beside 0.3.0 |
 | S3's control | Its data compresses, so the cell never fills | A copy that writes noise passes, with its control and with `lose` |
 
-The scripts of the older bugs were not run as a whole. Those for protocols will need copies, because they run unlabelled nodes at one address and give each NVMe path a new identity. Others will need `If-Match`, a goodbye, or `weir metadata begin`.
+[The last check](last-check-of-0.4.0.md#the-scripts-of-the-older-bugs) ran the scripts of the older bugs.
+
+A build from `cargo install --git`, and its package on a clean root, each started the README's eight nodes, created a volume, showed a healthy status and stopped. The first also gave back what QEMU's tools had written.
 
 ## Leads
 
-- At 59874ecb, `a_hundred_clones_on_sixteen_gateways…` failed with 1 of 9 seeds.
+- Two scenarios hold only for some seeds. `a_hundred_clones_on_sixteen_gateways…` failed with 1 of 9 at 59874ecb, and `an_overload_of_cold_reads…` later with 1 of 4.
 - `a_repair_through_narrow_links…` fails with one seed of four, and `quiet_volumes_stay_quick_beside_random_floods` has little margin.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.
