@@ -4,7 +4,7 @@
 A tester ran the real programs as separate processes. It was a language model, independent of the authors, and changed none of the product's code.
 The machine was overloaded throughout, so nothing here says anything about speed.
 
-**No run lost a write or read wrong bytes, and no older bug has returned.** Three deletions gave a false answer, and are mended. **Two ways in which a full cell refuses overwrites are open,** and one of them does not end by itself.
+**No run lost a write or read wrong bytes, and no older bug has returned.** Three deletions gave a false answer, and are mended. It also found two ways in which a full cell refuses overwrites. The one that did not end by itself is mended, and **the other is open.**
 
 ## The finds
 

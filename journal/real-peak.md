@@ -1,9 +1,34 @@
 # The main job with sorted runs, on real processes
 <!-- Volumes: how near `real-peak` is to passing, how it got there, and what stands in the way -->
 
-The aim is that `real-peak` passes at half its rate. **A release build has passed it at no rate.** It missed by a hundredth of a per cent at 0.3, where a trial build had passed once, and then by more at 0.25. No answer was wrong.
+The aim is that `real-peak` passes at half its rate. **A release build has passed it at no rate.** Twice it missed by a hundredth of a per cent, at 0.3 and at 0.25, and a trial build passed once at 0.3. No answer was wrong.
 
 ## The figures
+
+These are of a release build with the code of 41313385, but for how that commit arranges the spindles' shares. The scenarios ran as written, on one VM with 32 cores of a Zen 3.
+The load ran 2 ms late at p99. The first failure lowered the rate. 1f80aa91 was not given `real-peak`, and neither was given `peak`, for lack of time.
+
+| Rate | Carried, op/s | µs for each | Slow reads before the loss, and after, % | For each 5 s from the loss | Write p99, ms | Healed, s, and as stated | Cores that the host withheld |
+|---|---|---|---|---|---|---|---|
+| 0.3 | 22,505 | 675 | 0.42, **1.42** | 6.6, 1.9, 1.1, 1.3, 0.8 | 15 | 29, 34 | 1.3 |
+| 0.25 | 18,763 | 677 | 0.29, **1.01** | 4.3, 1.8, 0.6, 0.6, 0.4 | 12 | 29, 35 | 0.4 |
+| 0.25 | 18,763 | 735 | 0.44, **2.49** | 13.3, 5.3, 0.6, 0.7, 2.7 | **23** | 29, 35 | 0.8 |
+
+**So [the mendings after the trace](after-a-loss.md) and [more room for garbage](logs-on-flash.md) show no gain in the whole scenario.** The first 5 s after the loss are as they were, and two equal runs differ more than the builds do.
+We had expected 0.25 to pass three times. Those seconds are slow there too, with about half of the cores idle on average, so a lasting lack of cores does not explain them. The trace was made at 0.4, and should be repeated at 0.25.
+
+`peak-from-nodes` ran three times in turn with 1f80aa91. Every run was overloaded and failed. The first two of 0.3.1, and the second of 0.4.0, also did not finish their load.
+
+| | 0.3.1 | 0.4.0 |
+|---|---|---|
+| Carried, thousands of op/s | 244, 254, 283 | 296, 255, 293 |
+| µs for each | 103, 102, 90 | 86, 100, 90 |
+| Read p99, s | 45, 39, 32 | 12, 40, 15 |
+| Cores that the host withheld | 1.1, 0.8, 0.6 | 0.1, 0.9, 0 |
+
+The rate follows what the host withheld, so this shows no difference between the releases.
+
+## The build before the trace
 
 These are of a release build of 0e3d92d3, with the scenarios as written, on one VM with 32 cores of a Zen 3. The load ran 2 to 8 ms late at p99, and once 76, so the judge calls all latencies doubtful.
 Each rate of `real-peak` ran once, and a failure lowered the next. 1f80aa91 was not given it, for lack of time.
@@ -74,7 +99,7 @@ Earlier pauses save an eighth, but only while cores are not short, and they make
 ## What to do next
 
 1. Leave more cores idle after the loss. [Its trace](after-a-loss.md) shows that most slow reads wait for one, and that other pauses do not help.
-2. Keep the log on flash until its flush. [The budget for waiting logs](cheaper-merges.md#what-is-open) lies above the fill at which nodes destage.
+2. Trace the first 5 s at 0.25, where cores are spare. [The log cannot stay on flash](logs-on-flash.md) in a cell of this size.
 3. Try lending from 55% on, in windows with different seeds.
 
 ## The first build with sorted runs
