@@ -156,6 +156,13 @@ Thirty of [the audit's](../audit/README.md) trials that had not run on this rele
 | The two in `spare_blocks` and `heap_pages`, and that of `code_pages` | The same claims about the new interfaces. The second now passes its own limit on time |
 | `scattered_changes_are_backed_up_…`, `a_volume_that_has_swollen_…`, `check_takes_overwrites_of_blocks_at` and the NVMe guest | Only their setup has moved. The assertions are the same |
 
+## After the last mending
+
+Another reader, who had written neither change, checked the code of 2d26d327. The fifth find's scene passed with a new seed, and took 9,900 overwrites in each 12 s.
+The recorded run that had shown it was repeated, and held in 730,000 requests and about 50 faults.
+
+`a_client_that_gives_up_during_its_handshake_…` now lets 100 ms pass between the client's close and the heal. Its assertion is the same, and it no longer covers a close that crosses the last reply, which a gateway cannot see.
+
 ## Not tried
 
 - Speed, real machines and disks, a real bucket, and the installation of packages.
