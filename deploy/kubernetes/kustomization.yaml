@@ -4,7 +4,7 @@ kind: Kustomization
 namespace: weir
 resources: [driver.yaml, rights.yaml, controller.yaml, node.yaml]
 images:
-  - {name: weir, newName: REGISTRY/weir, newTag: 0.4.0}
+  - {name: weir, newName: REGISTRY/weir, newTag: 0.5.0}
   - {name: csi-provisioner, newName: SIDECARS/csi-provisioner, newTag: v6.4.1}
   - {name: csi-attacher, newName: SIDECARS/csi-attacher, newTag: v4.13.1}
   - {name: csi-resizer, newName: SIDECARS/csi-resizer, newTag: v2.3.1}

@@ -28,7 +28,7 @@ make_disk() {
     buildah commit --quiet --rm "$base" debian:bookworm-slim
     cp "$weir" context/weir
     buildah build --quiet --pull-never --isolation chroot --file "$manifests/Containerfile" \
-        --tag docker-archive:root/images/weir.tar:localhost/weir:0.4.0 context
+        --tag docker-archive:root/images/weir.tar:localhost/weir:0.5.0 context
     image localhost/pause:1 root/bin/busybox /sleep '["/sleep", "inf"]'
     for name in $(sed -n 's|.*SIDECARS/\(.*\), newTag: \(.*\)}|localhost/\1:\2|p' "$manifests/kustomization.yaml"); do
         image "$name" "$(command -v "$(basename "${name%:*}")")" /sidecar '["/sidecar"]'

@@ -17,7 +17,7 @@ pod() {
 ---
 {apiVersion: v1, kind: Pod, metadata: {name: $1},
  spec: {hostNetwork: true, automountServiceAccountToken: false, terminationGracePeriodSeconds: 1, nodeSelector: {kubernetes.io/hostname: "$2"},
-        containers: [{name: it, image: "localhost/weir:0.4.0", command: [sleep, inf], $use}],
+        containers: [{name: it, image: "localhost/weir:0.5.0", command: [sleep, inf], $use}],
         volumes: [{name: data, persistentVolumeClaim: {claimName: $3}}]}}
 END
 }
@@ -55,7 +55,7 @@ sanity() {
 ---
 {apiVersion: v1, kind: Pod, metadata: {name: sanity},
  spec: {hostNetwork: true, nodeName: "$first", terminationGracePeriodSeconds: 1,
-        containers: [{name: it, image: "localhost/weir:0.4.0", command: [sleep, inf], securityContext: {privileged: true},
+        containers: [{name: it, image: "localhost/weir:0.5.0", command: [sleep, inf], securityContext: {privileged: true},
                       volumeMounts: [{name: opt, mountPath: /opt}, {name: kubelet, mountPath: /var/lib/kubelet, mountPropagation: HostToContainer}]}],
         volumes: [{name: opt, hostPath: {path: /opt}}, {name: kubelet, hostPath: {path: /var/lib/kubelet}}]}}
 END
@@ -154,7 +154,7 @@ lost_node() {
 ---
 {apiVersion: v1, kind: Pod, metadata: {name: freezer},
  spec: {hostNetwork: true, hostPID: true, nodeName: "$second", restartPolicy: Never,
-        containers: [{name: it, image: "localhost/weir:0.4.0", securityContext: {privileged: true},
+        containers: [{name: it, image: "localhost/weir:0.5.0", securityContext: {privileged: true},
                       command: [bash, -c, 'sleep 5; kill -STOP \$(grep -lx kubelet /proc/*/comm | cut -d/ -f3)']}]}}
 END
     eventually kubectl wait --for condition=Ready=Unknown node "$second" --timeout 1s

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
-use super::{ClusterVersion, VERSION, codec};
+use super::{ClusterVersion, OLDEST_CELL_VERSION, VERSION, codec};
 
 const NO_FORMAT: &str = "what a version has added must go through weir_core::compat's encode and decode";
 
@@ -30,7 +30,7 @@ impl<const V: u8> Gate<V> {
     }
 }
 
-/// Marks the versions before this release's own. It runs in no cell that has not switched them on.
+/// Marks the versions that every cell has switched on in which this release runs.
 #[diagnostic::on_unimplemented(message = "this version may not be switched on yet: ask the cluster version")]
 pub trait AlwaysOn {}
 
@@ -42,7 +42,7 @@ where
     Self: AlwaysOn,
 {
     pub const ALWAYS: Self = {
-        assert!(V < VERSION, "a cell may be one version behind this release");
+        assert!(V <= OLDEST_CELL_VERSION, "this release runs in cells that lack this version");
         Self(())
     };
 }

@@ -19,9 +19,11 @@ pub use codec::{
 use serde::{Deserialize, Serialize, Serializer};
 
 /// This release's version. The first change to a format after a release raises it by one.
-pub const VERSION: u8 = 11;
+pub const VERSION: u8 = 12;
 /// The formats from this one on are read for ever, because what is stored is never converted.
 pub const FIRST_VERSION: u8 = 8;
+/// This release runs a cell of this version or a later one. The last release may never have been switched on in it.
+const OLDEST_CELL_VERSION: u8 = 10;
 
 /// Whether a process of that version can talk to one of this release.
 pub fn is_neighbour(version: u8) -> bool {
@@ -59,16 +61,19 @@ pub struct ClusterVersion(u8);
 impl ClusterVersion {
     /// Only a controller uses this, when it begins a new cell or is told to switch its version on.
     pub const OF_THIS_RELEASE: Self = Self(VERSION);
+    /// A cell has this during an upgrade from the last release.
+    pub const OF_LAST_RELEASE: Self = Self(VERSION - 1);
 
     pub fn get(self) -> u8 {
         self.0
     }
 
-    /// Checks that a process has the cluster's version, or the next.
+    /// Checks that a process of that version can run in the cluster.
     pub fn admit(self, version: u8) -> Result<(), Mismatch> {
         match version.checked_sub(self.0) {
             None => Err(Mismatch::TooOld { version, cluster: self.0 }),
             Some(0 | 1) => Ok(()),
+            Some(_) if version == VERSION && self.0 >= OLDEST_CELL_VERSION => Ok(()),
             Some(_) => Err(Mismatch::TooNew { version, cluster: self.0 }),
         }
     }
@@ -77,7 +82,7 @@ impl ClusterVersion {
 impl Default for ClusterVersion {
     /// Returns the version that allows nothing new, which is safe to use until the real one is known.
     fn default() -> Self {
-        Self(VERSION - 1)
+        Self(OLDEST_CELL_VERSION)
     }
 }
 

@@ -2,8 +2,8 @@
 
 use weir_commands::upgrade::{ProcessReport, SwitchOn, UpgradeReport};
 use weir_core::compat::{Added, VERSION};
-use weir_wire::AdminError;
 use weir_wire::types::ProcessRole;
+use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::records::{RecordError, check_readable_at};
@@ -54,7 +54,12 @@ impl ControllerState {
             return Ok(());
         }
         self.upgrade_report().check_all_have(version)?;
-        assert_eq!(version, VERSION, "a controller is never two versions ahead of its cell");
+        if version != VERSION {
+            return Err(refusal!(
+                NeedsUpgrade,
+                "this command has version {version}: run the one that has version {VERSION}"
+            ));
+        }
         // Their leases have run out, but a renewal would revive them.
         let outdated = self.sessions.iter().filter(|(_, session)| session.record.software.version < version);
         let outdated: Vec<_> = outdated.map(|(&id, _)| id).collect();

@@ -7,7 +7,12 @@ use weir_core::compat::{ClusterVersion, VERSION};
 use super::{Cluster, Shape};
 
 impl Cluster {
-    /// Starts a cluster at the version before this release's.
+    /// Starts a cluster at the last release's version, as in an upgrade from that.
+    pub fn at_last_version(seed: u64, shape: Shape) -> Self {
+        Self::new(seed, Shape { first_version: ClusterVersion::OF_LAST_RELEASE, ..shape })
+    }
+
+    /// Starts a cluster at the oldest version that this release runs.
     pub fn before_upgrade(seed: u64, shape: Shape) -> Self {
         Self::new(seed, Shape { first_version: ClusterVersion::default(), ..shape })
     }
