@@ -4,7 +4,7 @@ use weir_commands::volumes::{AttachmentChange, ChangeAttachments};
 use weir_core::compat::Added;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
-use super::{Sessions, Volumes};
+use super::{Action, Sessions, Volumes};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::records::ChangeRefusal;
@@ -18,7 +18,7 @@ impl Volumes {
         call: &ChangeAttachments,
     ) -> Result<(), AdminError> {
         cell.check_store(cx.now)?;
-        self.check_is_staying(call.volume)?;
+        self.check_allows(call.volume, Action::ChangeAttachments)?;
         if let AttachmentChange::Attach(new, _) = &call.change {
             new.check()?;
             if self.get(call.volume).is_some_and(|it| !it.record.writers.attachments.has(new.id)) {
@@ -30,10 +30,8 @@ impl Volumes {
                 return Err(refusal!(AttachmentConflict, "another volume has an attachment with that token"));
             }
             // It would outlast the change of tenant.
-            if let Some(volume) =
-                self.get(call.volume).filter(|_| new.is_right_by_itself(cx.config.checks_jobs))
-            {
-                self.check_keeps_tenant(&volume.record.info.name)?;
+            if new.is_right_by_itself(cx.config.checks_jobs) {
+                self.check_allows(call.volume, Action::GrantRight)?;
             }
         }
         let (id, next_fencing_token) = (call.volume, self.issue_fencing_token(cx));

@@ -53,7 +53,7 @@ impl Volumes {
             begun.inherited.clear();
         }
         for id in std::mem::take(&mut begun.recorded) {
-            if self.check_is_not_vacated(id).is_err() {
+            if self.awaits_forced_deletion(id) {
                 self.begun_deletions.recorded.insert(id);
             } else if self.get(id).is_some_and(|volume| volume.record.has_begun_deletion()) {
                 self.record_next_tenant(cx, id, Added::default());

@@ -33,8 +33,8 @@ impl Volumes {
     /// Finds a volume for a new connection, and issues its fencing token. The term must be confirmed before the token
     /// goes out, because a later term may have issued higher ones.
     pub fn lookup(&mut self, cx: &Context, sessions: &Sessions, call: &Lookup) -> Option<LookedUp> {
-        if call.tenant.is_some() {
-            self.check_keeps_tenant(&call.name).ok()?;
+        if call.tenant.is_some() && self.is_changing_tenant(&call.name) {
+            return None;
         }
         let record = self.named(&call.name).map(|volume| &volume.record);
         let is_going =

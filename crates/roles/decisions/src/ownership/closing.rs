@@ -2,33 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use weir_commands::snapshots::volume_name_of;
-use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::AdminError;
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
-use crate::records::{Closed, SessionsOfFormerHosts, VolumeRecord};
+use crate::records::{Closed, SessionsOfFormerHosts};
 
 impl Volumes {
     pub fn set_closed(&mut self, cx: &mut Context, id: VolumeId, closed: Added<11, Closed>) {
         self.volume_mut(id).record.closed = closed;
         self.save_volume(cx, id);
-    }
-
-    /// The other cell has been given the settings of a volume and of its snapshots, so they stay as they are.
-    pub fn check_is_not_moving(&self, id: VolumeId) -> Result<(), AdminError> {
-        let head = self.get(id).and_then(|it| self.named(volume_name_of(&it.record.info.name)));
-        let is_moving = |it: &&VolumeRecord| {
-            it.is_closed_for(ClosedFor::Leaving) || it.is_closed_for(ClosedFor::Arriving)
-        };
-        head.map(|it| &it.record).filter(is_moving).map_or(Ok(()), VolumeRecord::check_is_open)
-    }
-
-    pub fn check_takes_changes(&self, id: VolumeId) -> Result<(), AdminError> {
-        self.check_is_not_vacated(id).and_then(|()| self.check_is_not_moving(id))
     }
 
     pub fn set_former_ids(&mut self, cx: &mut Context, id: VolumeId, ids: Added<11, Vec<VolumeId>>) {

@@ -12,7 +12,7 @@ use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::PollId;
 use weir_wire::types::writers::Whom;
-use weir_wire::{AdminError, Warning, refusal, warning};
+use weir_wire::{Warning, warning};
 
 use super::canvass::Canvass;
 use super::{Sessions, Volumes};
@@ -142,14 +142,9 @@ impl Volumes {
         self.evictions.get(&id)?.next_tenant.as_ref()
     }
 
-    /// Fails if the volume of that name, or of the snapshot of that name, is being given to another tenant.
-    pub fn check_keeps_tenant(&self, name: &str) -> Result<(), AdminError> {
-        let name = volume_name_of(name);
-        match self.named(name).and_then(|volume| self.next_tenant_of(volume.record.info.id)) {
-            Some(_) => Err(refusal!(Busy, "volume '{name}' is being given to another tenant: wait for that")
-                .volume(name)),
-            None => Ok(()),
-        }
+    /// Whether the volume of that name, or of the snapshot of that name, is being given to another tenant.
+    pub(super) fn is_changing_tenant(&self, name: &str) -> bool {
+        self.named(volume_name_of(name)).is_some_and(|it| self.next_tenant_of(it.record.info.id).is_some())
     }
 
     /// Says what the volume's eviction is waiting for, if it has taken longer than a dead gateway would explain.

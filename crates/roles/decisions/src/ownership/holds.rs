@@ -6,14 +6,13 @@ use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::{AdminError, refusal};
 
-use super::Volumes;
+use super::{Action, Volumes};
 use crate::context::Context;
 
 impl Volumes {
     /// Every deletion asks this before it disconnects a client, and again in the step that deletes.
     pub fn check_unheld(&self, ids: &[VolumeId]) -> Result<(), AdminError> {
-        let mut records = ids.iter().filter_map(|&id| self.get(id)).map(|it| &it.record);
-        records.try_for_each(|it| it.holds.get().map_or(Ok(()), |holds| holds.check_none(&it.info.name)))
+        ids.iter().try_for_each(|&id| self.check_allows(id, Action::Delete))
     }
 
     pub fn change_hold(
@@ -70,17 +69,14 @@ impl Volumes {
         let gone = || refusal!(VolumeChanged, "a snapshot has just been deleted");
         let record = &self.listed_snapshot(id).ok_or_else(gone)?.record;
         let (snapshot, mut holds) = (&record.info.name, record.holds.get().cloned().unwrap_or_default());
-        self.check_is_not_moving(id)?;
+        self.check_allows(id, if call.action == HoldAction::Place { Action::Hold } else { Action::Release })?;
         match call.action {
             HoldAction::Place if is_passing(snapshot) => {
                 let why =
                     refusal!(InvalidRequest, "'{snapshot}' exists only to make a clone, and cannot be held");
                 return Err(why.volume(snapshot));
             }
-            HoldAction::Place => {
-                self.check_is_not_vacated(id)?;
-                holds.place(snapshot, &call.name, by)?
-            }
+            HoldAction::Place => holds.place(snapshot, &call.name, by)?,
             HoldAction::Release => holds.release(snapshot, &call.name, by)?,
         }
         Ok(holds)

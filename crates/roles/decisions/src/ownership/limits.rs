@@ -15,7 +15,7 @@ use weir_wire::types::VolumeInfo;
 use weir_wire::types::usage::{Caps, Usage};
 use weir_wire::{AdminError, refusal};
 
-use super::{Sessions, Tenants, Volumes};
+use super::{Action, Sessions, Tenants, Volumes};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::records::VolumeRecord;
@@ -41,10 +41,9 @@ impl Volumes {
         GrowVolume { name, size_bytes, seen }: GrowVolume,
     ) -> Result<(), AdminError> {
         check_size(size_bytes)?;
-        self.check_keeps_tenant(&name)?;
         self.check_seen(&seen, [&*name])?;
-        let record @ VolumeRecord { info, .. } = &self[self.find(&name)?].record;
-        record.check_is_open()?;
+        let info = &self[self.find(&name)?].record.info;
+        self.check_allows(info.id, Action::Grow)?;
         tenants.check_quota(
             self,
             info.tenant.as_deref(),
@@ -176,7 +175,7 @@ impl Volumes {
         cell.check_store(cx.now)?;
         let volume = &self[self.find(name)?];
         let mut info = volume.record.info.clone();
-        self.check_takes_changes(info.id)?;
+        self.check_allows(info.id, Action::Alter)?;
         alter(&mut info)?;
         self.revise(cx, sessions, info.id, |old| *old = info);
         Ok(())

@@ -1,5 +1,6 @@
 //! Volumes, the gateways' sessions, and which of those owns which.
 
+mod actions;
 mod adoption;
 mod attachments;
 mod begun_deletions;
@@ -37,6 +38,7 @@ mod vacating;
 mod volume_state;
 mod volumes;
 
+pub use actions::{Action, State};
 pub use claims::ClaimDecision;
 pub use credits::{Credits, OpenCredit};
 pub use notifications::{Priority, Provisions};

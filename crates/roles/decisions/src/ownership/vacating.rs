@@ -81,25 +81,9 @@ impl Volumes {
         self.vacating_of(id).is_some() && self.get(id).is_some()
     }
 
-    /// Fails while the volume's clients are being disconnected for its deletion. A change could call that off, and they would
-    /// have been disconnected for nothing.
-    pub fn check_is_not_vacated(&self, id: VolumeId) -> Result<(), AdminError> {
-        let is_inherited = self.begun_deletions.inherited.contains(&id) && self.get(id).is_some();
-        if is_inherited || self.is_being_vacated(id) { Err(self.being_deleted(id)) } else { Ok(()) }
-    }
-
-    /// Also fails if the volume has been deleted, or must stay unused until the directory has decided on that.
-    pub fn check_is_staying(&self, id: VolumeId) -> Result<(), AdminError> {
-        match self.get(id).is_some_and(|it| it.record.is_marked_for_deletion || it.record.purged_at.is_some())
-        {
-            true => Err(self.being_deleted(id)),
-            false => self.check_is_not_vacated(id),
-        }
-    }
-
-    fn being_deleted(&self, id: VolumeId) -> AdminError {
-        let info = &self[id].record.info;
-        refusal!(Busy, "{} is being deleted", info.title()).volume(&info.name)
+    /// Whether this term or the last has begun to disconnect the volume's clients for its deletion.
+    pub(super) fn awaits_forced_deletion(&self, id: VolumeId) -> bool {
+        self.begun_deletions.inherited.contains(&id) && self.get(id).is_some() || self.is_being_vacated(id)
     }
 
     pub fn is_vacated(&self, id: VolumeId) -> bool {

@@ -20,7 +20,7 @@ use super::evictions::Eviction;
 use super::fences::FencedCopies;
 use super::listing::NameChanges;
 use super::vacating::Vacating;
-use super::{Sessions, Volume};
+use super::{Action, Sessions, Volume};
 use crate::context::Context;
 use crate::extents::{ExtentTotals, share_of};
 use crate::records::{Key, ScheduleId, Schedules, VolumeRecord};
@@ -498,9 +498,7 @@ impl Volumes {
                         .volume(name)
                 });
             }
-            head.record.check_is_open()?;
-            self.check_keeps_tenant(name)?;
-            self.check_is_not_vacated(volume)?;
+            self.check_allows(volume, Action::RollBack)?;
             if !seen.insert(volume) {
                 return Err(refusal!(
                     InvalidRequest,

@@ -14,7 +14,7 @@ use weir_commands::shipments::{Backup, Place, ShipmentId, Target};
 use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::{AdminError, refusal};
+use weir_wire::AdminError;
 
 use super::{DepartureRecord, Locked, MirrorRecord, MoveRecord, RemoteRecord, VolumeRecord};
 
@@ -53,38 +53,8 @@ impl VolumeRecord {
         !self.info.is_snapshot && self.closed.get().is_none()
     }
 
-    pub fn check_is_open(&self) -> Result<(), AdminError> {
-        self.closed.get().map_or(Ok(()), |it| Err(it.refusal(&self.info.name)))
-    }
-
-    /// Until then its holes are not zeros, which no snapshot could say.
-    pub fn check_is_hydrated(&self) -> Result<(), AdminError> {
-        let name = &self.info.name;
-        let why = match self.info.hydration.get() {
-            None => return Ok(()),
-            Some(it) if it.is_given_up => {
-                refusal!(VolumeClosed, "volume '{name}' has never got all of its source")
-            }
-            Some(_) => refusal!(Busy, "volume '{name}' is still hydrating: see `weir backup shipments`"),
-        };
-        Err(why.volume(name))
-    }
-
     pub fn is_closed_for(&self, purpose: ClosedFor) -> bool {
         self.closed.get().is_some_and(|it| it.purpose == purpose)
-    }
-}
-
-impl Closed {
-    pub fn refusal(self, name: &str) -> AdminError {
-        let why = match self.purpose {
-            ClosedFor::Restore => "is not wholly restored: see `weir backup shipments`",
-            ClosedFor::Mirror => "is not the primary of its mirror: see `weir mirror list`",
-            ClosedFor::Leaving => "is moving to another cell: see `weir volume move --help`",
-            ClosedFor::Arriving => "is the unfinished copy of one that is moving here",
-            ClosedFor::Template => "only keeps the template of volumes that have moved here",
-        };
-        refusal!(VolumeClosed, "volume '{name}' {why}").volume(name)
     }
 }
 

@@ -26,7 +26,7 @@ use weir_wire::types::writers::{ClientList, HostDigest, Whom};
 use super::ControllerState;
 use crate::extents::Extents;
 use crate::membership::Membership;
-use crate::ownership::{Priority, Sessions, Tenants, Volumes};
+use crate::ownership::{Action, Priority, Sessions, State, Tenants, Volumes};
 use crate::records::{Key, Reach, Writers};
 use crate::versions::Versions;
 
@@ -104,9 +104,18 @@ impl ControllerState {
         self.sessions.wants_gateway(self.cx.now, besides)
     }
 
+    /// Asks the [table](Action::is_barred_by), and also knows of the volume's mirror and its backup schedules.
+    pub fn check_allows(&self, id: VolumeId, action: Action) -> Result<(), AdminError> {
+        self.volumes.check_allows(id, action)?;
+        let Some(record) = self.volumes.get(id).map(|it| &it.record) else { return Ok(()) };
+        let mirrored = self.mirror_of(record.lasting_id()).map(|_| State::Mirrored);
+        let scheduled = self.has_backup_schedule(record.lasting_id()).then_some(State::HasBackupSchedule);
+        action.check(record, mirrored.into_iter().chain(scheduled))
+    }
+
     pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
-        if let (AttachmentChange::Attach(..), Some(volume)) = (&call.change, self.volumes.get(call.volume)) {
-            volume.record.check_is_open()?;
+        if let AttachmentChange::Attach(..) = call.change {
+            self.check_allows(call.volume, Action::Attach)?;
         }
         self.apply_attachment_change(call)
     }
@@ -315,7 +324,7 @@ impl ControllerState {
         wanted_at: weir_host::Instant,
     ) -> Result<Creation, AdminError> {
         let mut heads = call.names.iter().filter_map(|name| self.volumes.named(volume_name_of(name)));
-        match heads.try_for_each(|it| it.record.check_is_open()) {
+        match heads.try_for_each(|it| self.check_allows(it.record.info.id, Action::Snapshot)) {
             Err(why) if self.volumes.were_made_by(call.request, &call.names) != Ok(true) => Err(why),
             _ => self.create_snapshots_even_if_closed(call, revisions, wanted_at),
         }

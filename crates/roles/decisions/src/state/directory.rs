@@ -18,6 +18,7 @@ use weir_wire::types::{Answer, NotActive};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::ownership::Action;
 use crate::space::Sum;
 
 impl ControllerState {
@@ -206,7 +207,7 @@ impl ControllerState {
 
     /// A rename would call off a forced deletion that has disconnected the volume's clients.
     pub fn must_wait_to_rename(&self, call: &RenameVolume) -> bool {
-        self.volumes.find(&call.from).is_ok_and(|id| self.volumes.check_takes_changes(id).is_err())
+        self.volumes.find(&call.from).is_ok_and(|id| self.check_allows(id, Action::ForceRename).is_err())
     }
 
     /// Purges those of the named volumes that the call deletes.

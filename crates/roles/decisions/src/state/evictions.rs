@@ -7,6 +7,7 @@ use weir_wire::types::writers::{Attachment, Attachments, Whom};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::ownership::Action;
 use crate::records::NextTenant;
 
 impl ControllerState {
@@ -19,21 +20,12 @@ impl ControllerState {
         if self.volumes.next_tenant_of(id) == Some(&next) {
             return Ok(());
         }
-        self.volumes.check_keeps_tenant(&call.name)?;
-        self.volumes.check_takes_changes(id)?;
         let record = &self.volumes[id].record;
         let info = &record.info;
-        if info.tenant == call.tenant {
+        if info.tenant == call.tenant && self.volumes.next_tenant_of(id).is_none() {
             return self.reaffirm_settings(&call.name);
         }
-        if self.mirror_of(record.lasting_id()).is_some() {
-            let why = refusal!(
-                MirrorConflict,
-                "the other site of '{}' would keep its tenant: end the mirror first",
-                info.name
-            );
-            return Err(why.volume(&info.name));
-        }
+        self.check_allows(id, Action::SetTenant)?;
         let is_a_right = |it: &Attachment| it.is_right_by_itself(self.cx.config.checks_jobs);
         if info.tenant.is_some() && record.writers.attachments.all().any(is_a_right) {
             let why = refusal!(

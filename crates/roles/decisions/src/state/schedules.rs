@@ -18,6 +18,7 @@ use weir_host::Instant;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;
+use crate::ownership::Action;
 use crate::records::{Schedule, ScheduleId, Schedules};
 
 const MAX_PER_VOLUME: usize = 4;
@@ -50,7 +51,7 @@ impl ControllerState {
         self.cell.check_store(self.cx.now)?;
         let gone = || refusal!(VolumeChanged, "the volume has been deleted or rolled back");
         let (volume, schedules) = self.schedules_of(call.volume).ok_or_else(gone)?;
-        self.volumes.check_is_not_moving(call.volume)?;
+        self.check_allows(call.volume, Action::Schedule)?;
         let (volume, mut schedules) = (volume.to_owned(), schedules.cloned().unwrap_or_default());
         match (call.plan, schedules.remove(&call.name)) {
             (None, _) => {}
@@ -135,9 +136,7 @@ impl ControllerState {
 
     /// Deletes a snapshot that the leader has taken, unless somebody holds or uses it. Returns whether it has.
     pub(super) fn delete_if_free(&mut self, id: VolumeId) -> bool {
-        let is_free = self.volumes.check_unheld(&[id]).is_ok()
-            && self.volumes.check_takes_changes(id).is_ok()
-            && self.check_unused(&[id], "").is_ok();
+        let is_free = self.check_allows(id, Action::Expire).is_ok() && self.check_unused(&[id], "").is_ok();
         if is_free {
             tracing::info!(
                 snapshot = self.volumes[id].record.info.name,

@@ -15,6 +15,7 @@ use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::ownership::Action;
 use crate::records::VolumeRecord;
 use crate::versions::{Branch, TakenCut};
 
@@ -23,6 +24,7 @@ impl ControllerState {
     pub fn check_clones(&self, name: &str, count: usize) -> Result<VolumeInfo, AdminError> {
         self.cell.check_store(self.cx.now)?;
         let snapshot = self.volumes.find_snapshot(name)?;
+        self.check_allows(snapshot, Action::Clone)?;
         self.check_takes_volumes()?;
         self.space.check_has_room_to_share(&self.volumes, snapshot)?;
         self.space.check_has_room_for_clones(&self.volumes, snapshot, count)?;
@@ -247,8 +249,8 @@ impl ControllerState {
 
     pub fn flatten_volume(&mut self, name: &str) -> Result<(), AdminError> {
         let id = self.volumes.find(name)?;
-        let record @ VolumeRecord { info, holding, .. } = &self.volumes[id].record;
-        record.check_is_open()?;
+        let VolumeRecord { info, holding, .. } = &self.volumes[id].record;
+        self.check_allows(id, Action::Flatten)?;
         if info.is_flattening || self.versions.tree()[id].parent().is_none() {
             return Ok(());
         }
@@ -297,7 +299,7 @@ impl ControllerState {
         let Some(change) = self.versions.plan_policy_change(&self.volumes, &name, policy)? else {
             return self.reaffirm_settings(&name);
         };
-        self.volumes.check_takes_changes(self.volumes.find(&name)?)?;
+        self.check_allows(self.volumes.find(&name)?, Action::Alter)?;
         self.space.check_has_domains_for(policy)?;
         self.space
             .check_can_change_stripe(self.volumes[self.volumes.find(&name)?].record.info.policy, policy)?;

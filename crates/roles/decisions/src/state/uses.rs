@@ -12,6 +12,7 @@ use weir_wire::types::VolumeInfo;
 use weir_wire::types::writers::OpenClient;
 
 use super::ControllerState;
+use crate::ownership::Action;
 
 impl ControllerState {
     /// There is none until every gateway serves anchors.
@@ -68,7 +69,7 @@ impl ControllerState {
     }
 
     pub fn check_name_unused(&self, id: VolumeId) -> Result<(), AdminError> {
-        self.volumes.check_is_not_moving(id)?;
+        self.check_allows(id, Action::Rename)?;
         self.volumes.check_names_unused(self.cx.now, &self.sessions, &self.renamed_with(id))
     }
 

@@ -15,6 +15,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::extents::is_open;
+use crate::ownership::Action;
 use crate::records::VolumeRecord;
 
 impl ControllerState {
@@ -190,7 +191,7 @@ impl ControllerState {
         self.cell.check_store(self.cx.now)?;
         self.volumes.check_seen(seen, [&**from])?;
         let id = self.volumes.find(from)?;
-        self.volumes.check_takes_changes(id)?;
+        self.check_allows(id, Action::ForceRename)?;
         self.versions.cancel_snapshots_of(&mut self.cx, id);
         self.renamed_with(id).into_iter().for_each(|id| self.hold_name_if_used(id));
         self.volumes.rename(&mut self.cx, &mut self.sessions, id, call);

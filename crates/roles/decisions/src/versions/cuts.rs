@@ -22,7 +22,7 @@ use super::requests::{Order, Request, TIMEOUT};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::extents::{Extents, is_open};
-use crate::ownership::{Sessions, Volumes};
+use crate::ownership::{Action, Sessions, Volumes};
 use crate::records::VolumeRecord;
 
 /// Writes to all of a group wait for its slowest owner, so a large group would seldom succeed.
@@ -130,17 +130,7 @@ impl Versions {
 
     fn head_to_cut(&self, volumes: &Volumes, snapshot: &str) -> Result<VolumeId, AdminError> {
         let head = volumes.find(volume_name_of(snapshot))?;
-        volumes.check_is_staying(head)?;
-        volumes[head].record.check_is_hydrated()?;
-        // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
-        if let info @ VolumeInfo { is_flattening: true, .. } = &volumes[head].record.info {
-            return Err(refusal!(
-                Busy,
-                "volume '{}' is being flattened: wait for that, or cancel it",
-                info.name
-            )
-            .volume(&info.name));
-        }
+        volumes.check_allows(head, Action::Cut)?;
         Ok(head)
     }
 

@@ -14,6 +14,7 @@ use weir_core::compat::{Added, Gate};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::ownership::Action;
 use crate::records::{BackupJob, Cut, Job};
 
 /// No more snapshots are being taken at once.
@@ -35,7 +36,7 @@ impl ControllerState {
         is_scheduled: bool,
     ) -> Result<Job, AdminError> {
         let record = &self.volumes[self.present_head(volume)?].record;
-        record.check_is_open()?;
+        self.check_allows(record.info.id, Action::BackUp)?;
         let time = super::time_in_name(unix_seconds);
         Ok(Job::BackUp(Box::new(BackupJob {
             volume,

@@ -13,6 +13,7 @@ use weir_wire::types::writers::{Attachment, AttachmentId, MadeFor};
 
 use super::ControllerState;
 use super::leases::BETWEEN_TRIES;
+use crate::ownership::Action;
 use crate::records::{Closed, Contents, VolumeRecord};
 
 impl ControllerState {
@@ -25,7 +26,7 @@ impl ControllerState {
 
     /// A client of a shared volume's plain name writes without a claim, so no fence would stop it.
     pub(super) fn check_can_close(&self, head: VolumeId) -> Result<(), AdminError> {
-        self.volumes.check_is_staying(head)?;
+        self.check_allows(head, Action::Close)?;
         if self.volumes[head].record.info.shared { self.check_unused(&[head], "") } else { Ok(()) }
     }
 
@@ -67,18 +68,13 @@ impl ControllerState {
         if contents == wanted && record.accepted_loss.get().is_none() {
             return Ok(head);
         }
-        self.check_can_reset(head)?;
+        self.check_allows(head, Action::Reset)?;
         let id = self.cell.take_volume_ids(&mut self.cx, 1)?.next().expect("one was asked for");
         let request = self.cx.rng.random();
         self.replace_head(head, id, to, request);
         self.volumes.set_closed(&mut self.cx, id, closed.map(|it| Closed { contents: wanted, ..it }));
         self.tidy_after_deletions();
         Ok(id)
-    }
-
-    pub(super) fn check_can_reset(&self, head: VolumeId) -> Result<(), AdminError> {
-        self.volumes.check_is_staying(head)?;
-        self.volumes.check_keeps_tenant(&self.volumes[head].record.info.name)
     }
 
     pub(super) fn note_contents(&mut self, head: VolumeId, contents: Contents) {

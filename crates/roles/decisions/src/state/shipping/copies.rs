@@ -14,6 +14,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::leases::BETWEEN_TRIES;
 use super::{ControllerState, MAX_UNDER_WAY};
+use crate::ownership::Action;
 use crate::records::{Contents, CopyJob, Job};
 
 pub struct CopyOrder {
@@ -87,13 +88,10 @@ impl ControllerState {
             Some(Contents::PartOf(other)) if under_way.contains_key(&other) => {
                 refusal!(Busy, "shipment {other} is writing to volume '{name}'")
             }
-            _ if record.is_in_doubt() => {
-                refusal!(VolumeChanged, "volume '{name}' may have lost writes: see `weir volume accept-loss`")
-            }
             _ if under_way.len() >= MAX_UNDER_WAY => {
                 refusal!(Busy, "{MAX_UNDER_WAY} shipments are under way already")
             }
-            _ => return self.check_can_record(2),
+            _ => return self.check_allows(head, Action::Fill).and_then(|()| self.check_can_record(2)),
         };
         Err(why.volume(name))
     }

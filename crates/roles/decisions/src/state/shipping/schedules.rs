@@ -13,6 +13,7 @@ use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
 use super::{ControllerState, VISITS_PER_TICK};
+use crate::ownership::Action;
 use crate::records::{BackupJob, BackupScheduleRecord, Key};
 
 const RETRY_AFTER: Duration = Duration::from_secs(300);
@@ -20,10 +21,15 @@ const RETRY_AFTER: Duration = Duration::from_secs(300);
 type Which = (VolumeId, String);
 
 impl ControllerState {
+    pub(in crate::state) fn has_backup_schedule(&self, lasting_id: VolumeId) -> bool {
+        let mut later = self.shipping.schedules.range((lasting_id, String::new())..);
+        later.next().is_some_and(|((volume, _), _)| *volume == lasting_id)
+    }
+
     pub fn set_backup_schedule(&mut self, call: SetBackupSchedule) -> Result<(), AdminError> {
         let (gate, SetBackupSchedule { volume, target, plan, .. }) = (self.gate_of_shipping()?, call);
         self.shipping.target(&target)?;
-        self.present_head(volume).map_or(Ok(()), |head| self.volumes.check_is_not_moving(head))?;
+        self.present_head(volume).map_or(Ok(()), |head| self.check_allows(head, Action::Schedule))?;
         let (now, which) = (self.clock.read(self.cx.now), (volume, target.clone()));
         let Some(plan) = plan else {
             self.remove_backup_schedule(&which);

@@ -10,6 +10,7 @@ use weir_core::compat::{Added, Gate};
 use weir_wire::{AdminError, refusal};
 
 use super::{ControllerState, Wanted};
+use crate::ownership::Action;
 use crate::records::{Closed, Contents, Member, MirrorRecord, VolumeRecord};
 
 impl ControllerState {
@@ -211,9 +212,10 @@ impl ControllerState {
                 MirrorConflict,
                 "the first copy has not arrived, so there is nothing to promote"
             )),
-            (old, Part::Primary | Part::Ended) if old.receives() => {
-                self.heads_of_mirror(id).into_iter().try_for_each(|head| self.check_can_reset(head))
-            }
+            (old, Part::Primary | Part::Ended) if old.receives() => self
+                .heads_of_mirror(id)
+                .into_iter()
+                .try_for_each(|head| self.check_allows(head, Action::Reset)),
             _ => Ok(()),
         }
     }

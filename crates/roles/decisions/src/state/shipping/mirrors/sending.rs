@@ -12,6 +12,7 @@ use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
 use super::{ControllerState, Mirror, name_of_state};
+use crate::ownership::Action;
 use crate::records::{Member, MirrorRecord, Moment, Point};
 use crate::state::shipping::time_in_name;
 
@@ -48,12 +49,8 @@ impl ControllerState {
     }
 
     fn check_can_mirror(&self, id: MirrorId, head: VolumeId) -> Result<(), AdminError> {
-        let (record, name) = (&self.volumes[head].record, &self.volumes[head].record.info.name);
-        match self.mirror_of(record.lasting_id()) {
-            Some(own) if own == id => Ok(()),
-            Some(_) => Err(refusal!(MirrorConflict, "volume '{name}' has a mirror already").volume(name)),
-            None => record.check_is_open(),
-        }
+        let is_own = self.mirror_of(self.volumes[head].record.lasting_id()) == Some(id);
+        if is_own { Ok(()) } else { self.check_allows(head, Action::Mirror) }
     }
 
     pub(super) fn join_mirror(
@@ -71,7 +68,6 @@ impl ControllerState {
             let head = self.present_head(volume)?;
             self.check_can_mirror(letter.mirror, head)?;
             let record = &self.volumes[head].record;
-            self.volumes.check_keeps_tenant(&record.info.name)?;
             if founding.tenants.get(nth) != Some(&record.info.tenant) {
                 return Err(refusal!(
                     MirrorConflict,

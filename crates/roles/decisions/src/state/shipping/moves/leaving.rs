@@ -8,6 +8,7 @@ use weir_core::{VolumeId, compat};
 use weir_wire::{AdminError, refusal};
 
 use super::{ControllerState, ENDS_REMEMBERED, MAX_MOVES};
+use crate::ownership::Action;
 use crate::records::{Carried, Cut, DepartureRecord, Key, Manifest, MoveRecord, VolumeRecord};
 
 /// They are all in one record.
@@ -98,18 +99,11 @@ impl ControllerState {
     pub(super) fn check_can_leave(&self, head: VolumeId) -> Result<(), AdminError> {
         let record @ VolumeRecord { info, .. } = &self.volumes[head].record;
         let (name, all) = (&info.name, self.renamed_with(head));
-        record.check_is_open()?;
-        record.check_is_hydrated()?;
-        self.volumes.check_keeps_tenant(name)?;
-        all.iter().try_for_each(|&it| self.volumes.check_is_staying(it))?;
+        all.iter().try_for_each(|&it| self.check_allows(it, Action::Move))?;
         self.check_has_no_client_to_move(&all)?;
         let mut holds =
             all.iter().filter_map(|&it| self.volumes[it].record.holds.get()).flat_map(|it| it.0.values());
-        let why = if self.mirror_of(record.lasting_id()).is_some() {
-            refusal!(MirrorConflict, "volume '{name}' has a mirror, which cannot move: end that first")
-        } else if record.is_in_doubt() {
-            refusal!(VolumeChanged, "volume '{name}' may have lost writes: see `weir volume accept-loss`")
-        } else if holds.any(|it| matches!(it, HoldOwner::Shipment(_))) {
+        let why = if holds.any(|it| matches!(it, HoldOwner::Shipment(_))) {
             refusal!(Busy, "a backup or a clone's move needs a snapshot of volume '{name}' just now")
         } else if all.len() > MAX_SNAPSHOTS {
             refusal!(
@@ -201,7 +195,7 @@ impl ControllerState {
         let unready = || refusal!(Busy, "the volume's older snapshots have yet to get their identities");
         let ancestors = std::iter::successors(Some(carried[0]), |&it| self.versions.tree()[it].parent());
         let ancestors = ancestors.filter(|it| !all.contains(it)).filter_map(|it| {
-            let original = self.original(it).filter(|_| self.volumes.check_is_staying(it).is_ok());
+            let original = self.original(it).filter(|_| self.check_allows(it, Action::Lend).is_ok());
             Some((*self.volumes[it].record.identity.get()?, original))
         });
         let backup_schedules =
