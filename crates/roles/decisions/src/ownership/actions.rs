@@ -41,7 +41,7 @@ pub enum Action {
     GrantRight,
     /// A snapshot that a caller or a schedule asks for.
     Snapshot,
-    /// Any snapshot, also one that the leader takes of a closed volume.
+    /// The beginning of any snapshot, also of one that the leader takes of a closed volume.
     Cut,
     Clone,
     RollBack,
@@ -83,7 +83,6 @@ impl Action {
             Self::Attach => is_closed || is_going,
             Self::ChangeAttachments | Self::Lend | Self::Close => is_going,
             Self::GrantRight => state == ChangingTenant,
-            Self::Snapshot => is_closed || Self::Cut.is_barred_by(state),
             Self::Cut => is_going || matches!(state, Hydrating | Flattening),
             Self::Clone => state == Closed(ClosedFor::Arriving),
             Self::RollBack | Self::Grow => is_closed || matches!(state, ChangingTenant | Vacated),
@@ -92,7 +91,7 @@ impl Action {
             Self::Rename => is_moving || matches!(state, Vacated | Mirrored | HasBackupSchedule),
             Self::SetTenant => is_moving || matches!(state, ChangingTenant | Vacated | Mirrored),
             Self::Release | Self::Schedule => is_moving,
-            Self::BackUp => is_closed,
+            Self::Snapshot | Self::BackUp => is_closed,
             Self::Mirror => is_closed || is_going || matches!(state, ChangingTenant | Mirrored),
             Self::Move => Self::Mirror.is_barred_by(state) || matches!(state, Hydrating | InDoubt),
             Self::Reset => is_going || state == ChangingTenant,
