@@ -35,6 +35,7 @@ impl Volumes {
         self.save_volume(cx, id);
     }
 
+    /// Does nothing to a snapshot that has been deleted.
     pub fn hold_for_shipment(
         &mut self,
         cx: &mut Context,
@@ -43,6 +44,9 @@ impl Volumes {
         hold: &str,
         is_held: bool,
     ) {
+        if self.listed_snapshot(id).is_none() {
+            return;
+        }
         let record = &mut self.volume_mut(id).record;
         let mut holds = record.holds.get().cloned().unwrap_or_default();
         match is_held {

@@ -134,17 +134,19 @@ impl ControllerState {
         looked_at
     }
 
-    /// Deletes a snapshot that the leader has taken, unless somebody holds or uses it. Returns whether it has.
+    /// Fails if the leader may not delete this snapshot unasked, since somebody holds or uses it, or its volume is moving.
+    pub(super) fn check_may_go(&self, id: VolumeId) -> Result<(), AdminError> {
+        self.check_allows(id, Action::Expire)?;
+        self.check_unused(&[id], "")
+    }
+
+    /// The leader deletes a snapshot that nobody has asked it to delete only through this. Returns whether it has.
     pub(super) fn delete_if_free(&mut self, id: VolumeId) -> bool {
-        let is_free = self.check_allows(id, Action::Expire).is_ok() && self.check_unused(&[id], "").is_ok();
-        if is_free {
-            tracing::info!(
-                snapshot = self.volumes[id].record.info.name,
-                "deleting a snapshot that is no longer kept"
-            );
-            self.delete_snapshots(&[id]).expect("it is not held, and the store is trusted");
-        }
-        is_free
+        let Some(snapshot) = self.volumes.listed_snapshot(id).map(|it| it.record.info.name.clone()) else {
+            return false;
+        };
+        let deletion = self.check_may_go(id).and_then(|()| self.delete_snapshots(&[id]));
+        deletion.inspect(|()| tracing::info!(snapshot, "deleting a snapshot that is no longer kept")).is_ok()
     }
 
     fn call_if_due(

@@ -53,11 +53,7 @@ impl ControllerState {
                 self.versions.identities.give_to_older_snapshots(&mut self.cx, gate, &mut self.volumes);
             }
             for id in self.versions.leftovers.take_due(self.cx.now, &self.sessions, &self.volumes) {
-                tracing::info!(
-                    snapshot = self.volumes[id].record.info.name,
-                    "deleting what an unfinished clone has left"
-                );
-                self.versions.give_up_snapshot(&mut self.cx, &mut self.volumes, id);
+                self.delete_if_free(id);
             }
         }
         self.delete_unwanted_snapshots();
