@@ -53,6 +53,7 @@ mod trials;
 
 pub use beyond::run_beyond_tolerance;
 pub use cells::{run_cells, run_cells_with_snapshots};
+pub use check::copies::Footing;
 pub use check::losses::Ledger;
 pub use cluster::{Cluster, Machine, Shape, give_word_in_advance, give_word_when_asked};
 pub use dead_links::DeadLink;

@@ -72,6 +72,11 @@ impl Conversions {
         lineage.spans().flat_map(due_in).map(|(_, due)| due.data_bytes).sum()
     }
 
+    /// Returns for how long no conversion has found room.
+    pub fn time_without_room(&self, now: Instant) -> Duration {
+        self.lacks_room_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub fn open_extents(&self) -> impl Iterator<Item = &ExtentId> {
         self.open.keys()
     }

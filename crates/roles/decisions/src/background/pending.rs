@@ -201,6 +201,16 @@ impl Repairs {
         })
     }
 
+    /// Returns the extents with too few good pieces that a version with this lineage can refer to.
+    pub fn critical_in(&self, lineage: &Lineage) -> impl Iterator<Item = ExtentId> {
+        let spans = lineage.spans().map(ExtentSpan::ids).take_while(|_| !self.critical.is_empty());
+        let degraded = spans.flat_map(|ids| {
+            let first = ExtentId { number: ExtentNumber(0), ..ids.start };
+            self.degraded.range((ids.start, first)..).take_while(move |(anchor, _)| ids.contains(anchor))
+        });
+        degraded.map(|&(_, id)| id).filter(|id| self.critical.contains(id))
+    }
+
     pub(super) fn is_degraded(&self, id: ExtentId) -> bool {
         self.pending.get(&id).is_some_and(|repair| repair.degraded_bytes > 0)
     }

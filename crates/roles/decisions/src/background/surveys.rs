@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_core::compat::Gate;
-use weir_core::{ExtentId, Piece, VolumeId};
+use weir_core::{ExtentId, ExtentNumber, Piece, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Notification;
+use weir_wire::types::Extent;
 use weir_wire::types::lost_slots::{Harm, Survey, Surveyed};
 
 use super::{Repairs, Resources, formers_of};
@@ -170,6 +171,32 @@ impl Surveys {
             let answer = self.by_version.get(&version).and_then(Inquiry::current_answer);
             answer.is_some_and(|(answer, _)| !answer.needed.contains(&id.number))
         })
+    }
+
+    /// Whether the version has been asked what it loses with the pieces of that extent that are gone for good.
+    pub fn has_asked_about_pieces(&self, version: VolumeId, extent: ExtentNumber) -> bool {
+        let mut harms = self.by_version.get(&version).into_iter().flat_map(|it| &it.harms);
+        harms.any(|it| it.extent == extent && !it.pieces.is_empty())
+    }
+
+    /// Returns `None` until the version has answered about all that these extents lack. One that gives no answer in
+    /// good time counts as having lost blocks.
+    pub fn has_lost_blocks<'a>(
+        &self,
+        now: Instant,
+        version: VolumeId,
+        mut harmed: impl Iterator<Item = &'a Extent>,
+    ) -> Option<bool> {
+        let inquiry = self.by_version.get(&version)?;
+        let is_asked_about = |extent: &Extent| {
+            let harm = inquiry.harms.iter().find(|it| it.extent == extent.number);
+            harm.is_some_and(|harm| extent.losses.get().is_none_or(|it| harm.slots.covers(&it.slots)))
+        };
+        match inquiry.current_answer() {
+            Some((answer, _)) if answer.lost_bytes > 0 => Some(true),
+            Some(_) => harmed.all(is_asked_about).then_some(false),
+            None => (now - inquiry.since >= ADOPTER_TURN).then_some(true),
+        }
     }
 
     /// Returns the last answer of each version that has lost blocks.

@@ -7,8 +7,8 @@ use weir_commands::moves::Stage;
 use weir_commands::shipments::ShipmentId;
 use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
-use weir_wire::AdminError;
 use weir_wire::types::VolumeInfo;
+use weir_wire::{AdminError, refusal};
 
 use super::{BackupScheduleRecord, ScheduleId, Schedules};
 
@@ -25,6 +25,14 @@ pub struct MoveRecord {
     pub made: Vec<VolumeId>,
     pub shipment: Option<ShipmentId>,
     pub failure: Option<AdminError>,
+}
+
+impl MoveRecord {
+    pub fn manifest(&self) -> Result<&Manifest, AdminError> {
+        self.manifest
+            .as_ref()
+            .ok_or_else(|| refusal!(Failed, "the move's record does not describe its volume"))
+    }
 }
 
 /// It stays for good, since a deletion by one of these identifiers must not take the volume for one that is gone.

@@ -76,8 +76,14 @@ impl Leader {
         let other = other.under_way.iter().find(|it| it.id == own.id);
         let Some(step) = own.stage.next(other.map(|it| it.stage)) else { return false };
         let in_other_cell = |why: AdminError| why.context(format!("cell {}", own.other_cell));
+        let trouble = other.and_then(|it| it.trouble.clone()).map(in_other_cell);
         let outcome = async {
             match step {
+                // Something has happened to the copy since it was whole.
+                Step::Depart(_) if let Some(why) = &trouble => match why.class.is_worth_retrying() {
+                    true => Err(why.clone()),
+                    false => self.order(cell, &order(Step::Reopen, trouble.clone())).await,
+                },
                 Step::Begin => {
                     let ask = GetManifest { gate: Gate::early(), id: own.id };
                     let manifest = self.reconciler(cell).call(&self.host, &ask, CELL_TIMEOUT).await??;
@@ -97,10 +103,7 @@ impl Leader {
                     }
                     self.order(cell, &order(step, None)).await
                 }
-                _ => {
-                    self.order(cell, &order(step, other.and_then(|it| it.trouble.clone()).map(in_other_cell)))
-                        .await
-                }
+                _ => self.order(cell, &order(step, trouble.clone())).await,
             }
         };
         // A departure may wait for a snapshot's reader for long.

@@ -13,7 +13,7 @@ use crate::Cluster;
 
 impl Cluster {
     /// Returns `None` if the cell's store is empty or damaged.
-    fn records_of(&self, cell: usize) -> Option<Records> {
+    pub(crate) fn records_of(&self, cell: usize) -> Option<Records> {
         let (host, copy) = (self.world.host(), MemoryStore::default());
         copy.replace(self.stores[cell].image());
         let backup = self.wait("a backup", weir_metastore::backup(&host, copy.connect(&host, "check")));
@@ -58,15 +58,15 @@ impl Cluster {
     }
 }
 
+pub(super) fn is_seen_by(version: &Version, id: ExtentId, extent: &Extent) -> bool {
+    let is_output = id.number.is_cold() && extent.contents().is_none();
+    let last_birth = ExtentNumber(extent.rectangle().births().end.0 - 1);
+    !is_output && last_birth < version.cut() && version.lineage().creator_of(last_birth) == Some(id.volume)
+}
+
 fn check_version(records: &Records, version: &Version) {
-    let is_seen = |(id, extent): &(&ExtentId, &Extent)| {
-        let is_output = id.number.is_cold() && extent.contents().is_none();
-        let last_birth = ExtentNumber(extent.rectangle().births().end.0 - 1);
-        !is_output
-            && last_birth < version.cut()
-            && version.lineage().creator_of(last_birth) == Some(id.volume)
-    };
-    let seen = records.extents.iter().filter(is_seen).map(|(&id, extent)| (extent.rectangle(), id));
+    let seen = records.extents.iter().filter(|&(&id, extent)| is_seen_by(version, id, extent));
+    let seen = seen.map(|(&id, extent)| (extent.rectangle(), id));
     let mut seen: Vec<(Rectangle, ExtentId)> = seen.collect();
     seen.sort_by_key(|(rectangle, _)| rectangle.births().start);
     for (nth, &(rectangle, id)) in seen.iter().enumerate() {

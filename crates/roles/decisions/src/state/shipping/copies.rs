@@ -13,6 +13,7 @@ use weir_core::VolumeId;
 use weir_wire::{AdminError, refusal};
 
 use super::leases::BETWEEN_TRIES;
+use super::soundness::Wholeness;
 use super::{ControllerState, MAX_UNDER_WAY};
 use crate::ownership::Action;
 use crate::records::{Contents, CopyJob, Job};
@@ -23,7 +24,7 @@ pub struct CopyOrder {
     /// With none, the original is in this cluster.
     pub remote: Option<String>,
     pub snapshot: Original,
-    /// The snapshot here, of any volume, that is most like the original.
+    /// The snapshot here, of any volume, that is most like the original. It is not used if it has lost blocks.
     pub begin_with: Option<VolumeId>,
     /// If this has the same identity as that, only the difference is read. Otherwise all is read, and only what differs is written.
     pub base: Option<Original>,
@@ -61,7 +62,8 @@ impl ControllerState {
         weir_commands::checks::check_size(snapshot.size_bytes)?;
         self.check_takes_copy(head)?;
 
-        // A volume cannot shrink, so it begins empty then.
+        // A volume cannot shrink, and a difference would not bring lost blocks back. So it begins empty then.
+        let begin_with = begin_with.filter(|&it| self.wholeness_of(it) != Wholeness::Damaged);
         let start =
             begin_with.and_then(|it| self.original(it)).filter(|it| it.size_bytes <= snapshot.size_bytes);
         let base = base.filter(|base| start.as_ref().is_some_and(|it| it.identity == base.identity));

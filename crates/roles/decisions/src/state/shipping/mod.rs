@@ -17,6 +17,7 @@ mod remotes;
 mod reports;
 mod restores;
 mod schedules;
+mod soundness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -9,21 +9,11 @@ use weir_commands::holds::HoldAction;
 use weir_commands::schedules::Plan;
 use weir_sim::Machine::{Gateway, Mover};
 use weir_sim::Shape;
-use weir_sim::backups::{Contents, Disk, Site};
+use weir_sim::backups::{Contents, Site};
 use weir_wire::{ErrorCode, WarningCode};
 
-use super::{FIRST, MIB, SECOND_CELL, describe, move_to, start, two_cells, write, written};
+use super::{FIRST, MIB, SECOND_CELL, describe, fill, move_to, start, two_cells, write, written};
 use crate::SECOND;
-
-fn fill(site: &Site, disk: &Disk, mebibytes: u64) {
-    let host = site.client.host();
-    for at in (0..4 * mebibytes).map(|nth| nth * MIB / 4) {
-        let mut data = vec![0; MIB as usize / 4];
-        rand::RngCore::fill_bytes(&mut host.rng(), &mut data);
-        site.cluster.wait("a write", disk.write(host, at..at + MIB / 4, data.into(), false));
-    }
-    disk.disconnect();
-}
 
 #[test]
 fn snapshots_settings_and_changed_blocks_go_with_a_volume_and_come_back() {

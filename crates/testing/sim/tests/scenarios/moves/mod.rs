@@ -2,6 +2,7 @@
 
 mod contents;
 mod faults;
+mod soundness;
 
 use weir_core::CellId;
 use weir_sim::Shape;
@@ -26,6 +27,22 @@ fn write(site: &Site, disk: &Disk) {
     site.scribble(disk, 8);
     disk.disconnect();
     site.cluster.world.run_for(crate::SECOND);
+}
+
+fn fill(site: &Site, disk: &Disk, mebibytes: u64) {
+    let host = site.client.host();
+    for at in (0..4 * mebibytes).map(|nth| nth * MIB / 4) {
+        let mut data = vec![0; MIB as usize / 4];
+        rand::RngCore::fill_bytes(&mut host.rng(), &mut data);
+        site.cluster.wait("a write", disk.write(host, at..at + MIB / 4, data.into(), false));
+    }
+    disk.disconnect();
+}
+
+fn set_policy(site: &Site, name: &str, copies: u8, stripe: &str) {
+    let volume = name.into();
+    let change = site.client.change_policy(&volume, Some(copies), Some(stripe), Some(&|_| ()));
+    site.cluster.wait("a policy", change).unwrap();
 }
 
 fn move_to(site: &Site, name: &str, to: CellId) {

@@ -1,12 +1,11 @@
 //! The cell that a volume moves to. It copies each snapshot in turn into a closed volume, which gets the name in the last step.
 //!
-//! A clone begins as this cell's copy of its template. If there is none, one is made in a closed volume of its own.
+//! The original is given up only for a copy that [is sound](super::super::soundness). All that could refuse the last step is
+//! checked before the copy, after it, and again just before the volume departs.
 
 use std::time::Duration;
 
 use rand::Rng;
-use weir_commands::copies::Original;
-use weir_commands::holds::SnapshotIdentity;
 use weir_commands::moves::{Attempt, MoveId, Stage};
 use weir_commands::names::RenameVolume;
 use weir_commands::shipments::ShipmentId;
@@ -17,12 +16,13 @@ use weir_core::size::Size;
 use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
+use super::templates::Start;
 use super::{ControllerState, MAX_MOVES};
+use crate::ownership::Action;
 use crate::records::{BackupScheduleRecord, Closed, Contents, Manifest, MoveRecord};
 use crate::state::shipping::copies::CopyOrder;
 
 const HOLD: &str = "(move here)";
-const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 impl ControllerState {
     pub(super) fn begin_arrival(
@@ -40,7 +40,7 @@ impl ControllerState {
         if self.shipping.moves.count(false) >= MAX_MOVES {
             return Err(refusal!(Busy, "{MAX_MOVES} volumes are arriving already"));
         }
-        manifest.backup_schedules.iter().try_for_each(|it| self.shipping.target(&it.target).map(drop))?;
+        self.check_has_place_for(&manifest)?;
         self.check_can_record(manifest.snapshots.len() + 2)?;
         self.check_has_room_for(&manifest)?;
         let name = format!("arriving-{:016x}", self.cx.rng.random::<u64>());
@@ -69,15 +69,34 @@ impl ControllerState {
         Ok(())
     }
 
+    /// A held name is no obstacle, since the volume has its names already. It stays held.
+    fn check_has_place_for(&self, new: &Manifest) -> Result<(), AdminError> {
+        new.backup_schedules.iter().try_for_each(|it| self.shipping.target(&it.target).map(drop))?;
+        let name = &new.info.name;
+        match self.volumes.named(name).map(|it| it.record.is_closed_for(ClosedFor::Leaving)) {
+            None => Ok(()),
+            Some(true) => Err(refusal!(Busy, "the cell has yet to delete its old copy of volume '{name}'")),
+            Some(false) => Err(refusal!(NameTaken, "the cell has another volume '{name}'").volume(name)),
+        }
+    }
+
     /// The other arrivals count in full, although a part of them is here already.
     fn check_has_room_for(&mut self, new: &Manifest) -> Result<(), AdminError> {
         let others = self.shipping.moves.records.values().filter(|it| it.stage == Stage::Copying);
-        let promised_bytes: u64 = others.filter_map(|it| it.manifest.as_ref()).map(|it| it.own_bytes).sum();
-        let has_template = new.ancestors.iter().any(|it| self.snapshot_with(it.0).is_some());
-        let needed_bytes = new.own_bytes.saturating_add(if has_template { 0 } else { new.inherited_bytes });
+        let promised_bytes =
+            others.filter_map(|it| it.manifest.as_ref()).map(|it| it.own_bytes).fold(0, u64::saturating_add);
+        let template = new.ancestors.iter().find_map(|it| self.snapshot_with(it.0).ok()?);
+        let copies = new.info.policy.copies();
+        // A template that has fewer copies is given one more.
+        let template_bytes = match template.map(|it| self.versions.policy_of_keeper(&self.volumes, it)) {
+            None => new.inherited_bytes,
+            Some(policy) if policy.copies() < copies => new.inherited_bytes / u64::from(copies),
+            Some(_) => 0,
+        };
+        let needed_bytes = new.own_bytes.saturating_add(template_bytes);
         self.space.read_levels();
         self.update_admission();
-        let (name, free_bytes) = (&new.info.name, self.writable_bytes(new.info.policy.copies()));
+        let (name, free_bytes) = (&new.info.name, self.writable_bytes(copies));
         match needed_bytes {
             it if it > free_bytes => Err(refusal!(
                 NoSpace,
@@ -93,7 +112,7 @@ impl ControllerState {
     }
 
     /// No directory has given the name, so it must be one that no other cell chooses.
-    fn create_like(&mut self, name: String, like: &VolumeInfo) -> Result<VolumeId, AdminError> {
+    pub(super) fn create_like(&mut self, name: String, like: &VolumeInfo) -> Result<VolumeId, AdminError> {
         let &VolumeInfo { size_bytes, policy, shared, stays_uncompressed, .. } = like;
         let (request, names) = (self.cx.rng.random(), vec![name.clone()]);
         self.cell.outdate_volume_list(&mut self.cx)?;
@@ -111,7 +130,7 @@ impl ControllerState {
         self.volumes.find(&name)
     }
 
-    fn close_empty(&mut self, gate: Gate<11>, id: VolumeId, purpose: ClosedFor) {
+    pub(super) fn close_empty(&mut self, gate: Gate<11>, id: VolumeId, purpose: ClosedFor) {
         self.volumes.set_closed(
             &mut self.cx,
             id,
@@ -119,18 +138,12 @@ impl ControllerState {
         );
     }
 
-    /// It looks at every snapshot, which is done only for a clone, and at most a few times.
-    fn snapshot_with(&self, identity: SnapshotIdentity) -> Option<VolumeId> {
-        let mut all = self.volumes.iter().filter(|(_, it)| it.record.is_listed);
-        all.find(|(_, it)| it.record.identity.get() == Some(&identity)).map(|(id, _)| id)
-    }
-
     pub(super) fn follow_copying(&mut self, id: MoveId) {
+        self.shipping.moves.waits.remove(&id);
         match self.go_on_copying(id) {
-            Err(why) if !why.class.is_worth_retrying() => {
-                self.change_move(id, |it| (it.stage, it.failure) = (Stage::Failed, Some(why)))
-            }
-            _ => {}
+            Ok(()) => {}
+            Err(why) if why.class.is_worth_retrying() => _ = self.shipping.moves.waits.insert(id, why),
+            Err(why) => self.change_move(id, |it| (it.stage, it.failure) = (Stage::Failed, Some(why))),
         }
     }
 
@@ -148,29 +161,30 @@ impl ControllerState {
             }
             outcome?;
         }
-        let record = self.shipping.moves.records[&id].clone();
-        let (manifest, nth) = (record.manifest.expect("an arrival has its manifest"), record.made.len());
-        let Some(next) = manifest.snapshots.get(nth) else {
+        let record = &self.shipping.moves.records[&id];
+        let (manifest, nth) = (record.manifest()?, record.made.len());
+        let Some(next) = manifest.snapshots.get(nth).cloned() else {
+            self.check_can_take_over(record)?;
             let attempt = Attempt(self.cx.rng.random());
             self.change_move(id, |it| it.stage = Stage::Whole(attempt));
             return Ok(());
         };
-        let (begin_with, base) = match record.made.last() {
-            Some(&last) => (Some(last), Some(manifest.snapshots[nth - 1].original.clone())),
-            None => match self.template_for(record.gate, &manifest)? {
-                Ok(found) => found,
-                Err(shipment) => {
-                    self.change_move(id, |it| it.shipment = Some(shipment));
-                    return Ok(());
-                }
-            },
+        let (volume, is_last) = (record.volume, nth + 1 == manifest.snapshots.len());
+        let start = match record.made.iter().zip(&manifest.snapshots).next_back() {
+            Some((&copy, carried)) => Start::With(Some(copy), Some(carried.original.clone())),
+            None => self.template_for(record.gate, &manifest.clone(), &next.original)?,
+        };
+        let (begin_with, base) = match start {
+            Start::With(begin_with, base) => (begin_with, base),
+            Start::After(shipment) => {
+                self.change_move(id, |it| it.shipment = Some(shipment));
+                return Ok(());
+            }
         };
         // Reading back cannot show a change that was never listed.
-        let is_last = nth + 1 == manifest.snapshots.len();
         let compared = 0..if is_last && begin_with.is_some() { next.original.size_bytes } else { 0 };
-        let (snapshot, own_name, shipment) =
-            (next.original.clone(), next.own_name.clone(), ShipmentId(self.cx.rng.random()));
-        let (volume, hold) = (record.volume, Some(HOLD));
+        let (snapshot, own_name, hold) = (next.original, next.own_name, Some(HOLD));
+        let shipment = ShipmentId(self.cx.rng.random());
         self.start_copy(
             shipment,
             CopyOrder { volume, remote: None, snapshot, begin_with, base, compared, own_name, hold },
@@ -179,69 +193,39 @@ impl ControllerState {
         Ok(())
     }
 
-    /// Returns the snapshot to begin with and its original, or else the shipment that is making it.
-    #[expect(clippy::type_complexity, reason = "it has one caller")]
-    fn template_for(
-        &mut self,
-        gate: Gate<11>,
-        manifest: &Manifest,
-    ) -> Result<Result<(Option<VolumeId>, Option<Original>), ShipmentId>, AdminError> {
-        for (identity, original) in &manifest.ancestors {
-            if let Some(found) = self.snapshot_with(*identity) {
-                return Ok(Ok((Some(found), original.clone())));
-            }
-            let Some(original) = original else { continue };
-            let name = format!("template-{}-{identity}", self.cell.id());
-            let holder = match self.volumes.named(&name).map(|it| &it.record) {
-                None => self
-                    .create_like(name, &manifest.info)
-                    .inspect(|&it| self.close_empty(gate, it, ClosedFor::Template))?,
-                Some(it) => {
-                    match it.closed.get().filter(|it| it.purpose == ClosedFor::Template).map(|it| it.contents)
-                    {
-                        Some(Contents::PartOf(other)) if self.shipping.under_way.contains_key(&other) => {
-                            return Ok(Err(other));
-                        }
-                        Some(_) => it.lasting_id(),
-                        None => continue,
-                    }
-                }
-            };
-            let order = CopyOrder {
-                volume: holder,
-                remote: None,
-                snapshot: original.clone(),
-                begin_with: None,
-                base: None,
-                compared: 0..0,
-                own_name: "template".into(),
-                hold: None,
-            };
-            let shipment = ShipmentId(self.cx.rng.random());
-            return self.start_copy(shipment, order).map(|()| Err(shipment));
-        }
-        // The volume may be a template itself, or be coming back to its clones.
-        let first = &manifest.snapshots[0].original;
-        Ok(Ok((self.snapshot_with(first.identity), Some(first.clone()))))
+    /// Fails unless the other cell may give the volume up now.
+    pub(super) fn check_can_take_over(&self, record: &MoveRecord) -> Result<(), AdminError> {
+        record.made.iter().rev().try_for_each(|&it| self.check_is_sound(it))?;
+        self.check_can_arrive(record).map(drop)
+    }
+
+    /// Returns the volume's head, and the copy that it is to hold. A node that has failed since the departure does not hold it up.
+    fn check_can_arrive(&self, record: &MoveRecord) -> Result<(VolumeId, VolumeId), AdminError> {
+        let (manifest, head) = (record.manifest()?, self.present_head(record.volume)?);
+        self.check_has_place_for(manifest)?;
+        self.check_allows(head, Action::Reset)?;
+        record.made.iter().try_for_each(|&it| self.check_is_whole(it))?;
+        let last = record.made.last().filter(|_| record.made.len() == manifest.snapshots.len());
+        Ok((head, *last.ok_or_else(|| refusal!(Failed, "the copy lacks a snapshot"))?))
     }
 
     /// This is the one step in which the volume changes its cell.
-    pub(super) fn arrive(&mut self, id: MoveId) {
-        let MoveRecord { gate, volume, manifest, made, .. } = self.shipping.moves.records[&id].clone();
+    pub(super) fn arrive(&mut self, id: MoveId) -> Result<(), AdminError> {
+        let record = self.shipping.moves.records[&id].clone();
+        let ready = self.check_can_arrive(&record);
+        let (head, last) =
+            match ready.and_then(|(head, last)| Ok((self.reset_closed(head, Some(last))?, last))) {
+                Ok(ready) => ready,
+                Err(why) if why.class.is_worth_retrying() => return Err(why),
+                Err(why) => {
+                    self.change_move(id, |it| (it.stage, it.failure) = (Stage::Failed, Some(why)));
+                    return Ok(());
+                }
+            };
         let Manifest {
             info, named_by, origin, former_ids, mut schedules, backup_schedules, snapshots, ..
-        } = manifest.expect("an arrival has its manifest");
-        let last = *made.last().expect("the volume itself is carried");
-        let reset = self.present_head(volume).and_then(|head| {
-            self.volumes.were_made_by(self.cx.rng.random(), std::slice::from_ref(&info.name))?;
-            self.reset_closed(head, Some(last))
-        });
-        let head = match reset {
-            Ok(head) => head,
-            Err(why) => {
-                return self.change_move(id, |it| (it.stage, it.failure) = (Stage::Failed, Some(why)));
-            }
-        };
+        } = record.manifest()?.clone();
+        let MoveRecord { gate, volume, made, .. } = record;
         self.open_volume(head);
         self.volumes.set_former_ids(&mut self.cx, head, Added::new(gate, former_ids));
         let from = self.volumes[head].record.info.name.clone();
@@ -262,7 +246,7 @@ impl ControllerState {
                 .into_iter()
                 .for_each(|by| self.volumes.mark_scheduled(&mut self.cx, gate, copy, by));
         }
-        self.delete_snapshots(&[last]).expect("it is not held, and the store is trusted");
+        self.drop_last_snapshot(last);
 
         // Their times are by the other cell's clock.
         let now = self.clock.read(self.cx.now);
@@ -280,6 +264,7 @@ impl ControllerState {
         }
         self.hide_until_saved(made);
         self.change_move(id, |it| it.stage = Stage::Arrived);
+        Ok(())
     }
 
     pub(super) fn discard_arrival(&mut self, id: MoveId) -> Result<(), AdminError> {
@@ -297,32 +282,6 @@ impl ControllerState {
         }
         self.remove_move(id);
         Ok(())
-    }
-
-    /// Deletes the copies of templates from which no volume comes any more.
-    pub(super) fn sweep_templates(&mut self) {
-        let (now, moves) = (self.cx.now, &mut self.shipping.moves);
-        if now < moves.next_sweep_at || !moves.records.is_empty() || !self.cx.config.has_directory {
-            return;
-        }
-        moves.next_sweep_at = now + SWEEP_EVERY;
-        moves.failures.retain(|_, (at, _)| now - *at < 10 * SWEEP_EVERY);
-        let is_needless = |&head: &VolumeId| {
-            let (all, tree) = (self.renamed_with(head), self.versions.tree());
-            let has_clones = all.iter().any(|&it| tree.children(it).any(|child| !all.contains(&child)));
-            !has_clones && self.volumes.check_unheld(&all).and(self.check_unused(&all, "")).is_ok()
-        };
-        let holders = self
-            .volumes
-            .listed_heads()
-            .map(|it| &it.record)
-            .filter(|it| it.is_closed_for(ClosedFor::Template));
-        for head in Vec::from_iter(holders.map(|it| it.info.id).filter(is_needless)) {
-            let _until_the_next_sweep = self
-                .cell
-                .outdate_volume_list(&mut self.cx)
-                .and_then(|()| self.delete_with_snapshots(head, false));
-        }
     }
 
     pub(in crate::state::shipping) fn is_arriving(&self, volume: VolumeId) -> bool {

@@ -249,9 +249,8 @@ impl ControllerState {
         self.shipping.moves.failures.insert(volume, (self.cx.now, why.message));
         self.versions.cancel_snapshots_of(&mut self.cx, head);
         self.open_volume(head);
-        // Only a mover can be reading it.
         if let Ok(last) = self.volumes.find_snapshot(&format!("{name}@{}", last_name_of(id))) {
-            let _unless_it_is_held = self.delete_snapshots(&[last]);
+            self.drop_last_snapshot(last);
         }
     }
 
@@ -296,9 +295,7 @@ impl ControllerState {
     fn end_move(&mut self, id: MoveId, outcome: Result<(), AdminError>) {
         let MoveRecord { gate, manifest, .. } = self.shipping.moves.records[&id].clone();
         for snapshot in manifest.iter().flat_map(held_for) {
-            if self.volumes.listed_snapshot(snapshot).is_some() {
-                self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, &hold_of(id), false);
-            }
+            self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, &hold_of(id), false);
         }
         self.remove_move(id);
         self.cx.wake();

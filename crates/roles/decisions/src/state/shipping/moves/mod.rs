@@ -1,10 +1,11 @@
 //! The leader's part in moves between cells. [`Stage`] has the protocol, and `journal/moves.md` the design.
 //!
-//! [`leaving`] closes a volume and describes it, [`arriving`] copies it, and [`draining`] chooses which goes next.
+//! [`leaving`] closes a volume and describes it, [`arriving`] copies it onto its [template](templates), and [`draining`] chooses which goes next.
 
 mod arriving;
 mod draining;
 mod leaving;
+mod templates;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,6 +30,8 @@ pub(super) struct Moving {
     records: BTreeMap<MoveId, MoveRecord>,
     departures: BTreeMap<VolumeId, DepartureRecord>,
     cuts: BTreeMap<MoveId, CreateSnapshots>,
+    /// What each arrival that has no shipment is waiting for.
+    waits: BTreeMap<MoveId, AdminError>,
     ended: VecDeque<(MoveId, Result<(), AdminError>)>,
     /// When and why each volume's last move has failed.
     failures: BTreeMap<VolumeId, (Instant, String)>,
@@ -80,6 +83,7 @@ impl ControllerState {
     fn remove_move(&mut self, id: MoveId) {
         self.shipping.moves.records.remove(&id);
         self.shipping.moves.cuts.remove(&id);
+        self.shipping.moves.waits.remove(&id);
         self.cx.delete(Key::Move(id));
     }
 
@@ -107,6 +111,12 @@ impl ControllerState {
                 .as_ref()
                 .map(|it| it.info.name.clone())
                 .or(self.volumes.name_of(record.volume));
+            let obstacle = match record.stage {
+                Stage::Whole(_) => self.check_can_take_over(record).err(),
+                _ => record.failure.as_ref().or(moves.waits.get(&id)).cloned(),
+            };
+            // A whole copy needs no mover.
+            let setback = setback.filter(|_| !matches!(record.stage, Stage::Whole(_)));
             MoveReport {
                 id,
                 name: name.unwrap_or_default(),
@@ -115,7 +125,7 @@ impl ControllerState {
                 done_bytes: sizes.clone().take(record.made.len()).sum::<u64>()
                     + shipment.as_ref().map_or(0, |it| it.done_bytes),
                 total_bytes: sizes.sum(),
-                trouble: record.failure.clone().or(setback.map(|why| refusal!(Busy, "{why}"))),
+                trouble: obstacle.or(setback.map(|why| refusal!(Busy, "{why}"))),
             }
         });
         Moves {
@@ -147,7 +157,7 @@ impl ControllerState {
             }
             (Step::Delete, Stage::Departed(_) | Stage::Unsure) => self.delete_departed(id)?,
             (Step::Begin, _) => self.begin_arrival(gate, id, &manifest)?,
-            (Step::Arrive, Stage::Whole(_)) => self.arrive(id),
+            (Step::Arrive, Stage::Whole(_)) => self.arrive(id)?,
             (Step::Discard, Stage::Copying | Stage::Whole(_) | Stage::Failed) => self.discard_arrival(id)?,
             (Step::Forget, Stage::Arrived) => self.remove_move(id),
             _ => return Err(refusal!(InvalidRequest, "{step:?} does not follow from {from:?}")),
@@ -164,6 +174,11 @@ impl ControllerState {
             }
         }
         self.sweep_templates();
+    }
+
+    /// Deletes the snapshot that has stood for the volume itself. Only a mover can be reading it, but a clone's move may hold it.
+    fn drop_last_snapshot(&mut self, id: VolumeId) {
+        let _unless_it_is_held = self.delete_snapshots(&[id]);
     }
 
     /// Deletes a volume's snapshots, whoever holds or uses them, and then the volume.
