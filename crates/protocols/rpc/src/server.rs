@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::Either;
 use tokio::sync::Semaphore;
-use weir_core::compat::{ClusterVersion, FIRST_VERSION, VERSION};
+use weir_core::compat::{ClusterVersion, FIRST_VERSION, NotSwitchedOn, VERSION};
 use weir_core::{Identity, Role, StoreId};
 use weir_host::net::{Listener, Stream};
 use weir_host::{ConnectionPermit, ConnectionQuota, HandshakeLimiter, Host, Inbox, Outbox};
@@ -80,6 +80,8 @@ pub struct Replier {
     connection: Rc<ServerConnection>,
     call: u64,
     caller_version: u8,
+    /// The format of the call's message, which is the oldest that can hold it.
+    format: u8,
 }
 
 #[derive(Default)]
@@ -138,9 +140,17 @@ impl Replier {
 
     /// Returns whether the caller's release fits the cluster, and tells it why if not.
     pub fn check_caller_fits(&self, cluster: ClusterVersion) -> bool {
-        let Err(mismatch) = cluster.admit(self.caller_version) else { return true };
-        frame::send(&self.connection.outbox, Head::bare(Kind::Misfit), &mismatch.to_string(), Bytes::new());
-        false
+        cluster.admit(self.caller_version).map_err(|mismatch| self.reject_as_misfit(mismatch)).is_ok()
+    }
+
+    /// Fails if the call holds anything of a version that the cluster has not switched on.
+    pub fn check_format(&self, cluster: ClusterVersion) -> Result<(), NotSwitchedOn> {
+        cluster.check_has(self.format)
+    }
+
+    /// Tells the caller that it cannot be served at the cluster's version. That ends all calls on its connection.
+    pub fn reject_as_misfit(&self, why: impl ToString) {
+        frame::send(&self.connection.outbox, Head::bare(Kind::Misfit), &why.to_string(), Bytes::new());
     }
 
     /// Decodes a call if the caller may make it.
@@ -434,8 +444,12 @@ impl<F> Server<F> {
                         })?;
                     }
                     has_called = true;
-                    let replier =
-                        Replier { connection: connection.clone(), call: head.call, caller_version: sender };
+                    let replier = Replier {
+                        connection: connection.clone(),
+                        call: head.call,
+                        caller_version: sender,
+                        format: message.first().copied().unwrap_or_default(),
+                    };
                     (self.handle)(S::decode(head.method, &message, &replier)?, payload);
                     if S::SERVER == Role::Controller {
                         let is_same_step = std::mem::replace(&mut step, self.host.step()) == step;

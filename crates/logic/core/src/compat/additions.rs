@@ -17,10 +17,16 @@ pub struct NotSwitchedOn {
     cluster: ClusterVersion,
 }
 
+impl ClusterVersion {
+    pub fn check_has(self, needed: u8) -> Result<(), NotSwitchedOn> {
+        if self.get() >= needed { Ok(()) } else { Err(NotSwitchedOn { needed, cluster: self }) }
+    }
+}
+
 impl<const V: u8> Gate<V> {
     pub fn open(cluster: ClusterVersion) -> Result<Self, NotSwitchedOn> {
         const { assert!(V <= VERSION || cfg!(test), "raise weir_core::compat::VERSION first") };
-        if cluster.get() >= V { Ok(Self(())) } else { Err(NotSwitchedOn { needed: V, cluster }) }
+        cluster.check_has(V).map(Self)
     }
 
     /// Opens the gate before the switch. This is only for a message that is never stored, and whose sender knows that

@@ -14,6 +14,7 @@ use weir_rpc::{Call, Replier, Responder, Role};
 use weir_wire::control::{Heartbeat, Join, Leave, Ping, Renew};
 use weir_wire::types::Answer;
 
+use super::early_calls::may_come_early;
 use super::leader::Leader;
 
 /// It has the type that its call's [`Asker`] expects.
@@ -31,6 +32,7 @@ pub struct Asker {
     pub shows_version: bool,
     /// To be sent away would cost the leader its term, a node its standing or a gateway its lease. Each process has few such calls under way.
     pub is_vital: bool,
+    pub may_come_early: bool,
     call: &'static str,
     send: fn(&Replier, Answer<Reply>, Bytes),
 }
@@ -44,6 +46,7 @@ impl Asker {
             shows_version: [Join::METHOD, Renew::METHOD].contains(&C::METHOD),
             is_vital: [Ping::METHOD, Heartbeat::METHOD, Join::METHOD, Renew::METHOD, Leave::METHOD]
                 .contains(&C::METHOD),
+            may_come_early: may_come_early::<C>(),
             call: C::NAME,
             send: |from, answer, payload| {
                 let answer = answer.map(|reply| *reply.downcast().expect("a reply has its call's type"));

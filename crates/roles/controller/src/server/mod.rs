@@ -7,6 +7,7 @@ mod commands;
 mod control;
 mod cordons;
 mod disks;
+mod early_calls;
 mod editions;
 mod evictions;
 mod isolation;
@@ -293,11 +294,17 @@ impl Dispatcher {
             .leader_for(&to)
             .filter(|_| to.is_vital || Rc::strong_count(&self.held_calls) < MAX_CALLS_HELD);
         let Some(leader) = leader else { return to.reply(Err(NotActive)) };
+        let (version, is_command) =
+            (leader.look(|state| state.cluster_version()), to.roles.contains(&Role::Operator));
         // Nodes and gateways are refused when they join, with an answer that they understand.
-        if to.roles.contains(&Role::Operator)
-            && !to.from.check_caller_fits(leader.look(|state| state.cluster_version()))
-        {
+        if is_command && !to.from.check_caller_fits(version) {
             return;
+        }
+        match to.from.check_format(version) {
+            Err(why) if !to.may_come_early && is_command => return to.from.reject_as_misfit(why),
+            // The caller keeps its connection, over which it will learn the version.
+            Err(_) if !to.may_come_early => return to.reply(Err(NotActive)),
+            _ => {}
         }
         let (reply, held) = (take(leader), self.held_calls.clone());
         self.host.spawn(async move {

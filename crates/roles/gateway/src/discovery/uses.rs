@@ -9,6 +9,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{Either, Shared, select};
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{FencingToken, VolumeId};
 use weir_host::{Host, Signal};
@@ -54,6 +55,7 @@ pub struct UseReports {
     serial: Cell<u64>,
     is_sending: Cell<bool>,
     all_sent: Signal,
+    version_fell: Signal,
 }
 
 /// What a connection's thread finds out about its client.
@@ -91,8 +93,18 @@ impl Conduct {
 
 impl UseReports {
     pub fn new(host: &Host, gateway: &str, controllers: Rc<Controllers>) -> Rc<Self> {
-        let (gate, unreported, unsaved, unkept, will_repeat, waiting, serial, is_sending, all_sent) =
-            Default::default();
+        let (
+            gate,
+            unreported,
+            unsaved,
+            unkept,
+            will_repeat,
+            waiting,
+            serial,
+            is_sending,
+            all_sent,
+            version_fell,
+        ) = Default::default();
         let (host, gateway) = (host.clone(), gateway.into());
         Rc::new(Self {
             host,
@@ -107,6 +119,7 @@ impl UseReports {
             serial,
             is_sending,
             all_sent,
+            version_fell,
         })
     }
 
@@ -115,14 +128,21 @@ impl UseReports {
         self.gate.get()
     }
 
+    /// The version falls if the store goes back. That has ended the session, and with it the clients of all reports that are left.
     pub fn note_version(self: &Rc<Self>, version: ClusterVersion) {
-        if self.gate.get().is_none()
-            && let Ok(gate) = Gate::open(version)
-        {
-            self.gate.set(Some(gate));
-            for arrival in self.unreported.take().into_values() {
-                self.send(Event::Arrival(Arrival { is_served: true, ..arrival }, oneshot::channel().0));
+        let gate = Gate::open(version).ok();
+        match (self.gate.replace(gate), gate) {
+            (None, Some(_)) => {
+                for arrival in self.unreported.take().into_values() {
+                    self.send(Event::Arrival(Arrival { is_served: true, ..arrival }, oneshot::channel().0));
+                }
             }
+            (Some(_), None) => {
+                drop((self.waiting.take(), self.unsaved.take(), self.unkept.take()));
+                self.will_repeat.set(false);
+                self.version_fell.raise();
+            }
+            _ => {}
         }
     }
 
@@ -173,10 +193,9 @@ impl UseReports {
     }
 
     fn send(self: &Rc<Self>, event: Event) {
+        let Some(gate) = self.gate.get() else { return };
         self.waiting.borrow_mut().push_back(event);
-        if let Some(gate) = self.gate.get()
-            && !self.is_sending.replace(true)
-        {
+        if !self.is_sending.replace(true) {
             self.host.spawn(self.clone().send_all(gate));
         }
     }
@@ -196,7 +215,11 @@ impl UseReports {
             if report.arrivals.is_empty() && report.departures.is_empty() {
                 continue;
             }
-            let noted = self.controllers.call(&report).await;
+            let is_void = self.version_fell.until(|| self.gate.get().is_none());
+            let noted = match select(pin!(self.controllers.call(&report)), pin!(is_void)).await {
+                Either::Left((noted, _)) => noted,
+                Either::Right(_) => continue,
+            };
             self.keep_unsaved(report, &noted);
             for (token, answer) in answers {
                 if !noted.refused.contains(&token) {

@@ -1,7 +1,10 @@
 //! A cell goes from the last release's version to this one's.
 
-use weir_core::compat::VERSION;
+use weir_core::compat::{Gate, VERSION};
+use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Shape};
+
+use weir_wire::control::ReportUses;
 
 use super::restores::{back_up, restore};
 use crate::{SECOND, replicated};
@@ -36,4 +39,35 @@ fn a_backup_from_before_an_upgrade_was_finished_does_not_hide_that_there_is_no_g
         (report.cluster_version.get(), report.partly_switched_to.get()),
         (VERSION - 1, Some(&VERSION))
     );
+}
+
+/// An empty store begins at this release's version, and the gateway hears of that before the nodes bring the cell's own back.
+#[test]
+fn a_gateway_that_has_seen_an_empty_store_serves_in_the_unfinished_upgrade_that_is_recovered() {
+    let cluster = Cluster::before_upgrade(1, Shape::roomy(7));
+    let volume = replicated(&cluster, 2, 16);
+    cluster.attach(&volume, 0).write(0..16);
+    cluster.black_out();
+    cluster.stores[0].replace(Default::default());
+    cluster.erase_controllers_disks();
+    [Controller(0), Gateway(0)].into_iter().for_each(|it| cluster.ensure_running(it));
+    cluster.world.run_for(10 * SECOND);
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+
+    let guest = cluster.attach(&volume, 0);
+    guest.verify(0..16);
+    guest.write(0..16);
+    cluster.finish_upgrade();
+    guest.write(0..16);
+}
+
+#[test]
+fn a_call_of_a_version_that_is_not_switched_on_is_not_taken_and_the_cell_goes_on() {
+    let cluster = Cluster::before_upgrade(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 16);
+    let (arrivals, departures) = Default::default();
+    let report = ReportUses { gate: Gate::early(), gateway: "g0".into(), serial: 1, arrivals, departures };
+    assert!(cluster.ask_within(10 * SECOND, &report).is_none());
+    cluster.attach(&volume, 0).write(0..16);
 }
