@@ -61,6 +61,7 @@ pub fn create(name: &str) -> CreateVolumes {
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     }
 }
 

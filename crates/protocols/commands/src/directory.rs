@@ -272,6 +272,8 @@ pub struct Declined {
     pub missing: Vec<VolumeId>,
     /// These volumes have snapshots, so they were not deleted.
     pub spared: Vec<String>,
+    /// The jobs that were to fill the volumes of these requests are over, so those were not created.
+    pub unawaited: Added<12, Vec<u64>>,
 }
 
 /// Describes the snapshot. It is refused if that does not exist, or if the cell has no room for clones.

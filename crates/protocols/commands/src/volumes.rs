@@ -26,6 +26,16 @@ pub struct CreateVolumes {
     pub cell: Option<CellId>,
     pub stays_uncompressed: Added<11, ()>,
     pub flash: Added<11, FlashClass>,
+    /// The cell refuses the call unless that job awaits the volume, which would otherwise be open and empty.
+    pub filled_by: Added<12, Filler>,
+}
+
+/// The kind of job that gives a new volume its contents. The number of the creation's request says which one it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Filler {
+    /// A restore or an import.
+    Shipment,
+    Mirror,
 }
 
 impl CreateVolumes {

@@ -66,6 +66,7 @@ enum Stage {
         tenant: Option<String>,
         stays_uncompressed: Added<11, ()>,
         flash: Added<11, weir_core::FlashClass>,
+        filled_by: Added<12, weir_commands::volumes::Filler>,
     },
     There,
     Going,
@@ -293,7 +294,7 @@ impl VolumeIndex {
 
     /// Records new volumes. The names must be free, and `cells` must have one cell for each name.
     pub fn create(&mut self, call: &CreateVolumes, cells: &[CellId]) {
-        let CreateVolumes { size_bytes, policy, shared, stays_uncompressed, flash, .. } = *call;
+        let CreateVolumes { size_bytes, policy, shared, stays_uncompressed, flash, filled_by, .. } = *call;
         for (name, &cell) in call.names.iter().zip(cells) {
             assert!(!self.entries.contains_key(name), "a name is in one cell at a time");
             let stage = Stage::Coming {
@@ -303,6 +304,7 @@ impl VolumeIndex {
                 tenant: call.tenant.clone(),
                 stays_uncompressed,
                 flash,
+                filled_by,
             };
             self.set(name, Some(Entry { cell, request: Some(call.request), stage }));
         }

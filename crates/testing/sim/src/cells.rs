@@ -142,6 +142,7 @@ async fn operate(host: Host, directory: Vec<String>, orders: Creations) {
                 cell: None,
                 stays_uncompressed: Default::default(),
                 flash: Default::default(),
+                filled_by: Default::default(),
             };
             let is_confirmed = directory.call(&create).await.is_ok();
             orders.borrow_mut().extend((!is_contested).then(|| (format!("g{group}"), is_confirmed)));
@@ -165,6 +166,7 @@ async fn reuse_names(host: Host, directory: Vec<String>, orders: Creations) {
             cell: None,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         };
         let _ = directory.call(&create()).await;
         // With this, no late repeat of the call can take the second volumes.

@@ -27,6 +27,9 @@ impl Client {
         let Import { url, volume, policy, tenant, cell } = import;
         Location::parse(&url)?;
         let id = ShipmentId(request.number("import", (&url, &volume, policy, &tenant, cell)));
+        if let Some(begun) = self.earlier_filling(id, &volume).await? {
+            return Ok(begun);
+        }
         let any = self.any_cell().await?;
         let (gate, number) = (any.gate_of_version_11().await?, self.host().random());
         let source = any.until_found(&InspectForeign { gate, number, url }).await?;
@@ -40,6 +43,7 @@ impl Client {
             cell,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         };
         let start = async |cell: &Client| {
             let gate = cell.gate_of_version_11().await?;

@@ -13,9 +13,10 @@ use weir_commands::shipments::hydration::PinBackup;
 use weir_commands::shipments::{
     self as calls, Finding, Inquire, Order, Selection, ShipmentId, StartShipment,
 };
-use weir_commands::volumes::CreateVolumes;
+use weir_commands::volumes::{CreateVolumes, Filler};
+use weir_core::compat::Added;
 use weir_core::{CellId, Policy};
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::{Client, Named, RequestId, Result};
 
@@ -136,7 +137,11 @@ impl Client {
 
     pub async fn verify_backup(&self, request: &RequestId, target: &str, name: &str) -> Result<Shipment> {
         self.check_may::<StartShipment>()?;
-        let (cell, id) = (self.any_cell().await?, ShipmentId(request.number("verify", (target, name))));
+        let id = ShipmentId(request.number("verify", (target, name)));
+        if let (Some(begun), _) = self.earlier_try(id).await? {
+            return Ok(begun);
+        }
+        let cell = self.any_cell().await?;
         cell.start_shipment(id, target, Order::Verify(cell.find_backup(target, name).await?)).await
     }
 
@@ -162,6 +167,9 @@ impl Client {
         let id = ShipmentId(
             request.number("restore", (&target, &backup, &volume, policy, &tenant, cell, is_instant)),
         );
+        if let Some(begun) = self.earlier_filling(id, &volume).await? {
+            return Ok(begun);
+        }
         let backup = self.any_cell().await?.find_backup(&target, &backup).await?;
         let (policy, tenant) = (policy.unwrap_or(backup.policy), tenant.or(backup.tenant.clone()));
         let (names, size_bytes, shared) = (vec![volume.clone()], backup.size_bytes, backup.shared);
@@ -175,6 +183,7 @@ impl Client {
             cell,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         };
         let order = Order::Restore { backup, volume, is_instant };
         let start = async |cell: &Client| {
@@ -186,6 +195,25 @@ impl Client {
             Ok(shipment)
         };
         self.create_for_shipment(creation, start).await
+    }
+
+    /// Returns the restore or the import of an earlier try, unless that may have yet to create its volume. A request that is
+    /// repeated after its hour finds only the volume, and is refused. One cell sees to that itself.
+    async fn earlier_filling(&self, id: ShipmentId, volume: &str) -> Result<Option<Shipment>> {
+        weir_commands::checks::check_names(&[volume.into()])?;
+        // The volume is created after its shipment, so it is looked for first.
+        let exists = self.cells().await?.len() > 1
+            && match self.describe(&volume.into()).await {
+                Err(why) if why.code == ErrorCode::NoSuchVolume => false,
+                described => described.map(|_| true)?,
+            };
+        match self.earlier_try(id).await? {
+            (Some(begun), _) => Ok(Some(begun).filter(|it| exists || it.state != State::Waiting)),
+            (None, silence) if exists => {
+                Err(silence.unwrap_or_else(|| refusal!(NameTaken, "volume '{volume}' exists").volume(volume)))
+            }
+            (None, _) => Ok(None),
+        }
     }
 
     /// The number of the `creation`'s request is the identifier of the shipment that `start` begins.
@@ -202,6 +230,7 @@ impl Client {
             );
         }
         let cell = self.cell_numbered(creation.cell.unwrap_or_default()).await?;
+        creation.filled_by = Added::if_switched_on(cell.cluster_version().await?, Filler::Shipment);
         // The cell must know of the shipment first, so that it marks the volume in the step that creates it.
         let shipment = start(cell).await?;
         if shipment.state.has_ended() {
@@ -213,7 +242,7 @@ impl Client {
                 Err(why)
             }
             Err(why) => Err(why),
-            // A cell that has forgotten the shipment meanwhile has made an ordinary, empty volume.
+            // Before version 12, a cell that has forgotten the shipment meanwhile has made an ordinary, empty volume.
             Ok(()) => cell.shipment_here(id).await.map_err(AdminError::in_part)?.ok_or_else(|| {
                 let name = &creation.names[0];
                 refusal!(

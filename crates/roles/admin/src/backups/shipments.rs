@@ -8,9 +8,11 @@ use serde::Serialize;
 use weir_commands::shipments::{CancelShipment, Kind, ListShipments, PER_PAGE, ShipmentId, ShipmentReport};
 use weir_wire::{AdminError, refusal};
 
+use crate::client::those_up;
 use crate::{Client, Progress, Result};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 const LOOKS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -109,6 +111,14 @@ impl Client {
             }
         }
         Err(why)
+    }
+
+    /// Finds what an earlier try of a request has begun. A cell that is down holds no request up, so the second part of the
+    /// answer says why there may be such a shipment all the same.
+    pub(super) async fn earlier_try(&self, id: ShipmentId) -> Result<(Option<Shipment>, Option<AdminError>)> {
+        let looks = self.ask_each_briefly(SILENT_AFTER, async |cell| cell.shipment_here(id).await).await?;
+        let (found, silence) = those_up(looks)?;
+        Ok((found.into_iter().flatten().next(), silence))
     }
 
     pub async fn shipment(&self, id: ShipmentId) -> Result<Shipment> {

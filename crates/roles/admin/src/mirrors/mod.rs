@@ -9,7 +9,7 @@ use weir_commands::mirrors::{
     ChangeMirror, CreateMirror, DescribeForMirror, Described, Description, Founding, InquireAtRemote,
     ListMirrors, MirrorChange, MirrorId, MirrorReport, PER_PAGE, Part, check_group, check_rpo,
 };
-use weir_commands::volumes::CreateVolumes;
+use weir_commands::volumes::{CreateVolumes, Filler};
 use weir_core::compat::Added;
 use weir_core::{CellId, Policy};
 use weir_wire::{AdminError, ErrorCode, refusal};
@@ -51,7 +51,8 @@ impl Client {
         weir_commands::checks::check_names(&names).and(check_group(&names)).and(check_rpo(rpo_seconds))?;
         let mirror = MirrorId(request.number("mirror", (&names, &remote, rpo_seconds, policy, cell)));
         let any = self.any_cell().await?;
-        let (gate, number) = (any.gate_of_version_11().await?, self.host().random());
+        let version = any.cluster_version().await?;
+        let (gate, number) = (weir_core::compat::Gate::open(version)?, self.host().random());
         let call = DescribeForMirror { gate, mirror, names: names.clone() };
         let Description { store, volumes } =
             any.until_found(&InquireAtRemote { gate, number, remote: remote.clone(), call }).await?;
@@ -84,6 +85,7 @@ impl Client {
                 cell: number,
                 stays_uncompressed: if compresses { Added::default() } else { Added::new(gate, ()) },
                 flash: Added::default(),
+                filled_by: Added::if_switched_on(version, Filler::Mirror),
             };
             match self.order(&creation).await {
                 Err(why) if why.class.is_worth_retrying() => return Err(why.in_part()),

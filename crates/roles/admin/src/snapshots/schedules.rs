@@ -4,7 +4,7 @@ use serde::Serialize;
 use weir_commands::admin::GetClusterVersion;
 use weir_commands::schedules::{ListSchedules, Plan, ScheduleReport, SetSchedule};
 use weir_core::VolumeId;
-use weir_core::compat::Gate;
+use weir_core::compat::{ClusterVersion, Gate};
 
 use crate::{Client, Named, Result};
 
@@ -26,12 +26,17 @@ impl From<ScheduleReport> for Schedule {
 }
 
 impl Client {
-    /// Fails until this cell has switched version 11 on. Each role may make one of the two calls that tell.
+    /// Fails until this cell has switched version 11 on.
     pub(crate) async fn gate_of_version_11(&self) -> Result<Gate<11>> {
-        Ok(Gate::open(match self.check_may::<GetClusterVersion>() {
-            Ok(()) => self.ask(&GetClusterVersion { gate: Gate::ALWAYS }).await?,
-            Err(_) => self.status().await?.upgrade.cluster_version,
-        })?)
+        Ok(Gate::open(self.cluster_version().await?)?)
+    }
+
+    /// Each role may make one of the two calls that tell a cell's version.
+    pub(crate) async fn cluster_version(&self) -> Result<ClusterVersion> {
+        match self.check_may::<GetClusterVersion>() {
+            Ok(()) => self.ask(&GetClusterVersion { gate: Gate::ALWAYS }).await,
+            Err(_) => Ok(self.status().await?.upgrade.cluster_version),
+        }
     }
 
     /// Makes or changes a schedule. With no plan it removes it, and leaves its snapshots.

@@ -71,6 +71,7 @@ impl Client {
             cell,
             stays_uncompressed,
             flash,
+            filled_by: Default::default(),
         };
         self.order(&call).await?;
         Ok(Created { created: call.names })

@@ -13,7 +13,7 @@ use weir_commands::shipments::hydration::Source;
 use weir_commands::shipments::{Backup, Place, ShipmentId, Target};
 use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_wire::AdminError;
 
 use super::{DepartureRecord, Locked, MirrorRecord, MoveRecord, RemoteRecord, VolumeRecord};
@@ -64,7 +64,7 @@ pub struct TargetRecord {
     pub target: Locked<Target>,
 }
 
-/// It stays for a while after its end, and a backup's for as long as its snapshot does.
+/// It stays for an hour after its end, and then for as long as it has a snapshot or something names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShipmentRecord {
     pub gate: Gate<11>,
@@ -76,6 +76,8 @@ pub struct ShipmentRecord {
     /// A mover goes on from here.
     pub saved_bytes: u64,
     pub end: Option<Result<(), AdminError>>,
+    /// The time of day of its end.
+    pub ended_unix_seconds: Added<12, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

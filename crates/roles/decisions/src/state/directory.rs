@@ -172,9 +172,14 @@ impl ControllerState {
         delete.retain(|name| !self.volumes.find(name).is_ok_and(|id| unready.contains(&id)));
         self.delete_volumes(&delete)?;
         // The cell may have lost a failure domain since it offered room. That must not hold up the rest.
-        let mut created = Ok(());
+        let (mut created, mut unawaited) = (Ok(()), Added::<12, Vec<u64>>::default());
         for call in create {
-            created = created.and(self.create_volumes(call));
+            if call.filled_by.get().is_some() && self.check_is_awaited(&call).is_err() {
+                let earlier = unawaited.get().into_iter().flatten().copied();
+                unawaited = call.filled_by.map(|_| earlier.chain([call.request]).collect());
+            } else {
+                created = created.and(self.create_volumes(call));
+            }
         }
         for call in rename {
             self.make_way_for_rename(&call.from);
@@ -199,10 +204,11 @@ impl ControllerState {
             }
         }
         // The directory asks again for the creations, and is then told why.
-        if missing.is_empty() && spared.is_empty() {
+        let declined = Declined { missing, spared, unawaited };
+        if declined == Declined::default() {
             created?;
         }
-        Ok(Declined { missing, spared })
+        Ok(declined)
     }
 
     /// A rename would call off a forced deletion that has disconnected the volume's clients.

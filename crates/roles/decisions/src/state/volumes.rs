@@ -21,6 +21,7 @@ use crate::records::VolumeRecord;
 impl ControllerState {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), AdminError> {
         call.check()?;
+        let is_awaited = self.check_is_awaited(&call);
         let CreateVolumes {
             request,
             names,
@@ -31,6 +32,7 @@ impl ControllerState {
             cell,
             stays_uncompressed,
             flash,
+            filled_by: _,
         } = call;
         if let Some(other) = cell.filter(|&cell| cell != self.cell.id()) {
             return Err(refusal!(
@@ -44,7 +46,7 @@ impl ControllerState {
             return Ok(());
         }
         self.cell.check_store(self.cx.now)?;
-        self.check_can_create_for(request)?;
+        is_awaited?;
         if stays_uncompressed.get().is_some() || flash.get().is_some() {
             Gate::<11>::open(self.cell.cluster_version())?;
         }

@@ -31,7 +31,15 @@ impl VolumeIndex {
             let request = entry.request.unwrap_or_default();
             match (&entry.stage, unclaimed.remove(name).is_some()) {
                 (
-                    &Stage::Coming { size_bytes, policy, shared, ref tenant, stays_uncompressed, flash },
+                    &Stage::Coming {
+                        size_bytes,
+                        policy,
+                        shared,
+                        ref tenant,
+                        stays_uncompressed,
+                        flash,
+                        filled_by,
+                    },
                     false,
                 ) => {
                     let call = || CreateVolumes {
@@ -44,6 +52,7 @@ impl VolumeIndex {
                         cell: Some(cell),
                         stays_uncompressed,
                         flash,
+                        filled_by,
                     };
                     create.entry(request).or_insert_with(call).names.push(name.clone());
                 }
@@ -132,7 +141,7 @@ impl VolumeIndex {
     }
 
     /// Gives up what a cell has declined to do.
-    pub fn withdraw(&mut self, Declined { missing, spared }: &Declined) {
+    pub fn withdraw(&mut self, Declined { missing, spared, unawaited }: &Declined) {
         let spared = BTreeSet::from_iter(spared);
         let withdrawn = |(name, entry): (&String, &Entry)| {
             let stage = match entry.stage {
@@ -141,6 +150,7 @@ impl VolumeIndex {
                 {
                     Stage::Going
                 }
+                Stage::Coming { .. } if unawaited.get()?.contains(&entry.request?) => Stage::Going,
                 Stage::Going if spared.contains(name) => Stage::There,
                 _ => return None,
             };

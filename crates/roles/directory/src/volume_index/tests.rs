@@ -17,6 +17,7 @@ fn call(request: u64) -> CreateVolumes {
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     }
 }
 
@@ -105,7 +106,7 @@ fn a_clone_is_made_after_a_crash_unless_its_snapshot_has_been_deleted() {
     let mut volume_index = after_a_crash(volume_index);
     let change_volumes = volume_index.reconcile(CELL, &volume_list(&[])).unwrap();
     assert_eq!((change_volumes.clone[0].0, change_volumes.clone[0].1.names.len()), (snapshot, 1));
-    volume_index.withdraw(&Declined { missing: vec![snapshot], spared: Vec::new() });
+    volume_index.withdraw(&Declined { missing: vec![snapshot], ..Declined::default() });
     assert!(volume_index.reconcile(CELL, &volume_list(&[])).is_none());
     assert_eq!(after_a_crash(volume_index).cell_of("a"), None);
 }
@@ -116,7 +117,7 @@ fn a_volume_that_turns_out_to_have_a_snapshot_is_spared() {
     volume_index.create(&call(1), &[CELL]);
     let targets = volume_index.identify(&names);
     volume_index.delete(&names).unwrap();
-    volume_index.withdraw(&Declined { missing: Vec::new(), spared: names });
+    volume_index.withdraw(&Declined { spared: names, ..Declined::default() });
     assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
     assert_eq!(after_a_crash(volume_index).first_not_deleted(&targets).as_deref(), Some("a"));
 }
@@ -172,7 +173,7 @@ fn only_one_of_two_names_for_a_deleted_volume_is_sent_at_a_time_and_it_survives_
     }
     assert_eq!(volume_index.reconcile(CELL, &volume_list(&[])).unwrap().undelete.len(), 1);
     assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().undelete.len(), 1);
-    volume_index.withdraw(&Declined { missing: vec![volume], spared: Vec::new() });
+    volume_index.withdraw(&Declined { missing: vec![volume], ..Declined::default() });
     assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
     assert_eq!((volume_index.cell_of("a"), volume_index.cell_of("b")), (Some(CELL), None));
 }
@@ -220,7 +221,7 @@ fn a_purge_outlasts_a_crash_and_ends_with_its_deletion() {
     let mut index = after_a_crash(index);
     assert_eq!([index.to_purge_among(&names), index.names()], [&names; 2]);
 
-    index.withdraw(&Declined { missing: Vec::new(), spared: names.to_vec() });
+    index.withdraw(&Declined { spared: names.to_vec(), ..Declined::default() });
     index.delete(&names).unwrap();
     assert!(index.to_purge_among(&names).is_empty());
     assert!(after_a_crash(index).to_purge_among(&names).is_empty());

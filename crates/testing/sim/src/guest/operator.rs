@@ -22,6 +22,7 @@ impl Cluster {
             cell: None,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         };
         self.ask_front(&create).expect("a volume that the cluster can hold");
         Rc::new(Volume::new(&self.timeline, name, blocks, policy, shared))

@@ -67,7 +67,7 @@ impl ControllerState {
         StartImport { id, source, volume, .. }: StartImport,
     ) -> Result<ShipmentReport, AdminError> {
         let gate = self.gate_of_shipping()?;
-        if !self.shipping.records.contains_key(&id) {
+        if !self.is_remembered(id) {
             Location::parse(&source.url)?;
             self.check_can_record(1)?;
             let job = self.new_hydration(Source::Foreign(source), volume)?;
@@ -84,7 +84,7 @@ impl ControllerState {
     }
 
     pub(super) fn new_hydration(&self, source: Source, volume: String) -> Result<Job, AdminError> {
-        weir_commands::checks::check_names(std::slice::from_ref(&volume))?;
+        self.check_can_name(&volume)?;
         if self.hydrations().count() >= MAX_HYDRATIONS {
             return Err(refusal!(LimitReached, "{MAX_HYDRATIONS} volumes of the cell are hydrating already"));
         }

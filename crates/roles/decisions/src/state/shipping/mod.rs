@@ -10,6 +10,7 @@ mod hydration;
 mod inquiries;
 mod leases;
 mod locks;
+mod memory;
 mod mirrors;
 mod moves;
 mod pace;
@@ -27,7 +28,7 @@ use weir_commands::shipments::hydration::Source;
 use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment, Target, check_backup_name};
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_host::Instant;
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
@@ -40,8 +41,6 @@ use crate::records::{BackupScheduleRecord, Job, Key, ShipmentRecord, ShippingRec
 const MAX_TARGETS: usize = 64;
 /// A command is refused while this many have not ended.
 const MAX_UNDER_WAY: usize = 16_384;
-/// One that has ended can be looked at for this long.
-const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 /// A tick visits this many shipments, and as many schedules.
 const VISITS_PER_TICK: usize = 64;
 /// A failover can make backups look younger by this much.
@@ -191,7 +190,7 @@ impl ControllerState {
         unix_seconds: u64,
     ) -> Result<ShipmentReport, AdminError> {
         let (gate, StartShipment { id, target, order, .. }) = (self.gate_of_shipping()?, call);
-        if self.shipping.records.contains_key(&id) {
+        if self.is_remembered(id) {
             return Ok(self.report_on_shipment(id));
         }
         self.shipping.target(&target)?;
@@ -206,7 +205,7 @@ impl ControllerState {
                 self.new_hydration(Source::Backup(backup), volume)?
             }
             Order::Restore { backup, volume, is_instant: false } => {
-                weir_commands::checks::check_names(std::slice::from_ref(&volume))?;
+                self.check_can_name(&volume)?;
                 check_backup_name(&backup.name).map(|()| Job::Restore { backup, volume, id: None })?
             }
             Order::Verify(backup) => check_backup_name(&backup.name).map(|()| Job::Verify(backup))?,
@@ -221,8 +220,11 @@ impl ControllerState {
     }
 
     fn add_shipment(&mut self, gate: Gate<11>, id: ShipmentId, target: String, job: Job) {
-        let since = self.clock.read(self.cx.now);
-        self.shipping.insert(id, ShipmentRecord { gate, target, job, since, saved_bytes: 0, end: None });
+        self.free_identifier(id);
+        let (since, (saved_bytes, end, ended_unix_seconds)) =
+            (self.clock.read(self.cx.now), Default::default());
+        self.shipping
+            .insert(id, ShipmentRecord { gate, target, job, since, saved_bytes, end, ended_unix_seconds });
         self.save_shipment(id);
         self.tell_movers();
     }
@@ -256,6 +258,8 @@ impl ControllerState {
         cutting.remove(&id);
         leases.retain(|_, lease| lease.shipment != id);
 
+        let ended_unix_seconds =
+            Added::if_switched_on(self.cell.cluster_version(), self.shipping.unix_seconds);
         let record = self.shipping.record_mut(id);
         let began = std::mem::replace(&mut record.since, self.clock.read(self.cx.now));
         let (backup, failure) = (record.backup_name(), outcome.as_ref().err().map(|why| &*why.message));
@@ -263,7 +267,7 @@ impl ControllerState {
         if failure.is_some() || record.copy_job().is_none() {
             tracing::info!(shipment = %id, backup, failure, "a shipment has ended");
         }
-        record.end = Some(outcome.clone());
+        (record.end, record.ended_unix_seconds) = (Some(outcome.clone()), ended_unix_seconds);
         match record.job {
             Job::BackUp(_) => self.end_backup(id, began, outcome),
             Job::Restore { id: Some(volume), .. } => self.end_restore(volume, outcome.is_ok()),
@@ -282,10 +286,10 @@ impl ControllerState {
         self.lock_clear_ones(gate);
         self.watch_movers();
         self.watch_inquiries();
-        if !self.shipping.schedules.is_empty() {
+        if !self.shipping.schedules.is_empty() || !self.shipping.records.is_empty() {
             self.clock.save(&mut self.cx, SAVE_CLOCK_WITHIN);
-            self.follow_backup_schedules(gate, unix_seconds);
         }
+        self.follow_backup_schedules(gate, unix_seconds);
         self.cut_for_backups(gate);
         self.follow_mirrors();
         self.follow_moves();
@@ -296,13 +300,19 @@ impl ControllerState {
     }
 
     fn visit_shipment(&mut self, id: ShipmentId) {
+        let now = self.clock.read(self.cx.now);
+        // A failover sets the clock back to when it was last saved, which an earlier release may not have done for long.
+        if self.shipping.records[&id].since > now + SAVE_CLOCK_WITHIN {
+            self.shipping.record_mut(id).since = now;
+            self.save_shipment(id);
+        }
         let record = &self.shipping.records[&id];
-        let age = self.clock.read(self.cx.now).saturating_sub(record.since);
+        let age = now.saturating_sub(record.since);
         if record.end.is_none() {
             if let Err(why) = self.check_can_fill(id, age).and_then(|()| self.check_may_stall(id)) {
                 self.end_shipment(id, Err(why));
             }
-        } else if self.drop_needless_snapshot(id) && age >= REMEMBERED_FOR {
+        } else if self.drop_needless_snapshot(id) && self.may_forget(id) {
             self.forget_shipment(id);
         }
     }

@@ -28,8 +28,9 @@ impl ControllerState {
     }
 
     pub fn list_shipments(&self, ListShipments { from, most, .. }: ListShipments) -> Vec<ShipmentReport> {
-        let page = self.shipping.records.range(from..).take(PER_PAGE.min(most as usize));
-        page.map(|(&id, _)| self.report_on_shipment(id)).collect()
+        let known =
+            self.shipping.records.range(from..).map(|(&id, _)| id).filter(|&id| self.is_remembered(id));
+        known.take(PER_PAGE.min(most as usize)).map(|id| self.report_on_shipment(id)).collect()
     }
 
     pub(super) fn report_on_shipment(&self, id: ShipmentId) -> ShipmentReport {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use weir_commands::shipments::ShipmentId;
-use weir_commands::volumes::ClosedFor;
+use weir_commands::volumes::{ClosedFor, CreateVolumes, Filler};
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::{AdminError, refusal};
@@ -16,6 +16,36 @@ use crate::records::{Closed, Contents, Job, ShipmentRecord, VolumeRecord};
 pub(super) const CREATED_WITHIN: Duration = Duration::from_secs(120);
 
 impl ControllerState {
+    /// A directory repeats a creation for as long as it takes, so one may come when its job has been forgotten.
+    pub(in crate::state) fn check_is_awaited(&self, call: &CreateVolumes) -> Result<(), AdminError> {
+        let is_awaited = match call.filled_by.get() {
+            None => true,
+            Some(Filler::Mirror) => self.awaits_standby(call.request),
+            Some(Filler::Shipment) => {
+                self.shipping.records.get(&ShipmentId(call.request)).is_some_and(|it| {
+                    it.end.is_none() && matches!(it.job, Job::Restore { .. } | Job::Hydrate(_))
+                })
+            }
+        };
+        match call.names.first().filter(|_| !is_awaited) {
+            Some(name) => Err(refusal!(
+                VolumeChanged,
+                "volume '{name}' is not created, since the job that was to fill it is over"
+            )
+            .volume(name)),
+            None => self.check_can_create_for(call.request),
+        }
+    }
+
+    /// An existing volume may have the shipment's own number, so that its creation would pass for done, and nothing be filled.
+    pub(super) fn check_can_name(&self, volume: &String) -> Result<(), AdminError> {
+        weir_commands::checks::check_names(std::slice::from_ref(volume))?;
+        match self.volumes.named(volume) {
+            Some(_) => Err(refusal!(NameTaken, "volume '{volume}' exists").volume(volume)),
+            None => Ok(()),
+        }
+    }
+
     /// Closes a new volume if a restore has asked for it, even one that has been given up.
     pub(super) fn note_restored_volume(&mut self, volume: &mut VolumeRecord) {
         let shipment = ShipmentId(volume.request);

@@ -334,6 +334,7 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
             shared: false,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         })
     };
     assert_eq!(create(1, &["a", "b"], GIB, 2), Ok(()));

@@ -133,6 +133,7 @@ fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     let undelete = UndeleteVolume { request: 101, volume: deleted, name: "d".into() };
     for (volumes, size_bytes) in [(Some(1), None), (None, Some(2 * GIB - 1))] {

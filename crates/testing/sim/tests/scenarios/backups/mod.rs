@@ -6,6 +6,7 @@ mod increments;
 mod keys;
 mod kills;
 mod pace;
+mod requests;
 mod schedules;
 
 use weir_admin::backups::Shipment;

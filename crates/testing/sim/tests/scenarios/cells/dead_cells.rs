@@ -24,6 +24,7 @@ fn clients_of_a_dead_cell(volumes: usize, size_bytes: u64) -> (Cluster, Vec<Clie
             cell,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         };
         cluster.ask_front(&creation).unwrap();
     }
@@ -67,6 +68,7 @@ fn requests_that_were_forwarded_for_one_cell_leave_room_for_those_of_another() {
             cell,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         };
         cluster.ask_front(&creation).unwrap();
     }

@@ -44,6 +44,7 @@ fn creation(cluster: &Cluster, name: &str, cell: u16) -> CreateVolumes {
         cell: Some(CellId(cell)),
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     }
 }
 

@@ -26,6 +26,7 @@ fn two_cells_with_a_volume_of(tenant: &str) -> Cluster {
         cell: Some(CellId(1)),
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     cluster.ask_front(&creation).unwrap();
     cluster

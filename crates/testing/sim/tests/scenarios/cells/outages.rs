@@ -126,6 +126,7 @@ fn an_order_from_before_the_last_volume_list_creates_nothing() {
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     let late = ChangeVolumes { create: vec![create], ..ChangeVolumes::empty(volume_list().permit) };
     volume_list();
@@ -153,6 +154,7 @@ fn create(
         cell,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     async move { directory.try_once(&call, 15 * SECOND).await.unwrap() }
 }
@@ -205,6 +207,7 @@ fn a_cell_is_waited_for_though_its_standbys_refuse_at_once() {
         cell,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     let directory = Controllers::new(&host, &directories);
     assert_eq!(cluster.wait("the directory", directory.try_each(&call, 15 * SECOND)).unwrap(), Ok(()));

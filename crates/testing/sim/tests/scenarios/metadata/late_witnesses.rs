@@ -208,6 +208,7 @@ fn nothing_is_written_to_a_new_volume_with_fewer_copies_than_any_other_before_it
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     assert_eq!(cluster.try_ask(&create), None);
     let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());

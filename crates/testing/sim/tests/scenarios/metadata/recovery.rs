@@ -659,6 +659,7 @@ fn an_erased_store_takes_no_volume_and_has_no_disk_formatted_while_a_controller_
             cell: None,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         };
         assert_ne!(cluster.try_ask(&create), Some(Ok(())));
         cluster.heal();

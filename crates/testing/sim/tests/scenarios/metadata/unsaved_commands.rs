@@ -40,6 +40,7 @@ fn creation(name: &str, request: u64) -> CreateVolumes {
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     }
 }
 

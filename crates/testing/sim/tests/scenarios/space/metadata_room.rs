@@ -31,6 +31,7 @@ fn create(cluster: &Cluster, request: u64, names: Vec<String>) -> Result<(), Adm
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     })
 }
 

@@ -178,6 +178,7 @@ fn guests_that_connect_together_share_their_commits() {
         cell: None,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     cluster.ask(&creation).unwrap();
     let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());

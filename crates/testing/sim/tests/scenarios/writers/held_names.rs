@@ -37,6 +37,7 @@ fn create_in(cluster: &Cluster, name: &str, cell: usize) -> Result<(), ErrorCode
         cell,
         stays_uncompressed: Default::default(),
         flash: Default::default(),
+        filled_by: Default::default(),
     };
     cluster.ask_front(&call).map_err(|why| why.code)
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use weir_commands::holds::MIRROR_HOLD;
 use weir_commands::mirrors::{MirrorId, Part, Ticket, Wish};
+use weir_commands::shipments::ShipmentId;
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;
 use weir_host::Instant;
@@ -141,12 +142,16 @@ impl ControllerState {
         self.moment()
     }
 
-    fn moment(&self) -> Moment {
+    pub(super) fn moment(&self) -> Moment {
         Moment { clock: self.clock.read(self.cx.now), unix_seconds: self.shipping.unix_seconds }
     }
 
     pub fn mirror_of(&self, lasting_id: VolumeId) -> Option<MirrorId> {
         self.shipping.mirrors.of_volumes.get(&lasting_id).copied()
+    }
+
+    pub(super) fn is_in_round(&self, id: ShipmentId) -> bool {
+        self.shipping.mirrors.all.values().any(|it| it.record.shipments().contains(&id))
     }
 
     pub(super) fn hurry_mirror_of(&mut self, lasting_id: VolumeId) {

@@ -70,6 +70,14 @@ impl ControllerState {
         self.change_record(id, |_| ());
     }
 
+    /// Whether a mirror that has not ended has a volume with this number of a request.
+    pub(in crate::state::shipping) fn awaits_standby(&self, request: u64) -> bool {
+        (0..MAX_VOLUMES).any(|nth| {
+            let mirror = self.shipping.mirrors.all.get(&MirrorId(request.wrapping_sub(nth as u64)));
+            mirror.is_some_and(|it| nth < it.record.members.len() && it.record.part != Part::Ended)
+        })
+    }
+
     /// Closes a new volume if a mirror has asked for it, even one that has been given up.
     pub(in crate::state::shipping) fn note_standby(&mut self, volume: &mut VolumeRecord) {
         let found = (0..MAX_VOLUMES).find_map(|nth| {

@@ -126,6 +126,7 @@ impl ControllerState {
             cell: None,
             stays_uncompressed,
             flash: Default::default(),
+            filled_by: Default::default(),
         })?;
         self.volumes.find(&name)
     }

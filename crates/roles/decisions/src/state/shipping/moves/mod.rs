@@ -39,6 +39,10 @@ pub(super) struct Moving {
 }
 
 impl Moving {
+    pub(super) fn awaits(&self, id: weir_commands::shipments::ShipmentId) -> bool {
+        self.records.values().any(|it| it.shipment == Some(id))
+    }
+
     pub(super) fn new(
         records: BTreeMap<MoveId, MoveRecord>,
         departures: BTreeMap<VolumeId, DepartureRecord>,

@@ -87,6 +87,7 @@ impl Rig {
             cell: None,
             stays_uncompressed: Default::default(),
             flash: Default::default(),
+            filled_by: Default::default(),
         })?;
         Ok(self.cell.lookup(&Lookup::of(name)).unwrap().info.id)
     }
