@@ -33,9 +33,9 @@ use crate::schedules::{ListSchedules, ScheduleReport, SetSchedule};
 use crate::seen::{Bearer, FindBearers};
 use crate::shipments::hydration::{FindOwner, Foreign, InspectForeign, Owner, PinBackup, StartImport};
 use crate::shipments::{
-    AddTarget, BackupScheduleReport, CancelShipment, ClaimShipments, Finding, Inquire, ListBackupSchedules,
-    ListShipments, ListTargets, Orders, RemoveTarget, SetBackupSchedule, ShipmentReport, StartShipment,
-    TargetReport, TryTarget,
+    AddTarget, BackupScheduleReport, CancelShipment, ClaimShipments, CountsOnBackup, Finding, Inquire,
+    ListBackupSchedules, ListShipments, ListTargets, Orders, RemoveTarget, SetBackupSchedule, ShipmentReport,
+    StartBackups, StartShipment, TargetReport, TryTarget,
 };
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
@@ -97,6 +97,8 @@ weir_rpc::service! {
         2411: RemoveTarget by Operator => Outcome<()>,
         2412: ListTargets by Operator | Platform | Backup | Reader => Answer<Vec<TargetReport>>,
         2413: StartShipment by Operator | Platform => Outcome<ShipmentReport>,
+        4200: StartBackups by Operator | Platform => Outcome<Option<Vec<ShipmentReport>>>,
+        4201: CountsOnBackup by Operator | Platform => Answer<bool>,
         2414: CancelShipment by Operator | Platform => Outcome<()>,
         2415: ListShipments by Operator | Platform | Backup | Reader => Answer<Vec<ShipmentReport>>,
         2416: SetBackupSchedule by Operator | Platform => Outcome<()>,

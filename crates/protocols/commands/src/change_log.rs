@@ -11,7 +11,7 @@ use crate::admin::AdminCall;
 use crate::directory::DirectoryCall;
 use crate::guarded::{RemoveFromCell, SnapshotIfUnchanged, VolumeChange};
 use crate::names::{RenameVolume, UndeleteVolume};
-use crate::shipments::Order;
+use crate::shipments::{Order, StartShipment};
 use crate::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, volume_name_of};
 use crate::tenants::{AdjustQuota, SetQuota, SetTenant};
 use crate::volumes::{
@@ -165,6 +165,11 @@ impl AdminCall {
                 };
                 Change::of([name], format!("{verb} {}", call.target))
             }
+            Self::StartBackups(call, _) => {
+                let names = call.backups.iter().map(|&(_, volume)| name_of(volume));
+                Change::of(Vec::from_iter(names), format!("back up to {}", call.target))
+                    .logged_as(StartShipment::NAME)
+            }
             Self::AddRemote(call, _) => Change::of([&call.remote.name], call.remote.addresses.join(",")),
             Self::RemoveRemote(call, _) => Change::of([&call.name], ""),
             Self::CreateMirror(call, _) => Change::of(
@@ -182,7 +187,8 @@ impl AdminCall {
             Self::DrainCell(call, _) => Change::of([call.cell.to_string()], flag("cancel", !call.is_on)),
             Self::CancelShipment(call, _) => Change::of([call.id.to_string()], ""),
             Self::SetBackupSchedule(call, _) => {
-                Change::of([name_of(call.volume)], format!("{:?} {:?}", call.target, call.plan))
+                let names = Vec::from_iter(call.volumes().into_iter().map(&name_of));
+                Change::of(names, format!("{:?} {:?}", call.target, call.plan))
             }
             Self::RollBack(call, _) => rollback(call).logged_as(RollBack::NAME),
             Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),

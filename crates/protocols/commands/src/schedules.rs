@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{VolumeId, is_plain_name};
 use weir_wire::{AdminError, refusal};
 
@@ -47,6 +47,40 @@ impl Plan {
     pub fn due_if_changed_to(self, new: Plan, due: Duration, now: Duration) -> Duration {
         due.saturating_add(new.every()).saturating_sub(self.every()).max(due.min(now))
     }
+
+    /// Returns what a `new` plan costs a schedule that has `count` snapshots or backups.
+    pub fn loss_if_changed_to(self, new: Plan, count: usize) -> Loss {
+        let span = |it: Plan| it.every_seconds.saturating_mul(it.keep.into());
+        let surplus = if new.keep < self.keep { count.saturating_sub(new.keep as usize) } else { 0 };
+        let is_hastened = new.every_seconds < self.every_seconds && span(new) < span(self);
+        Loss { surplus, hastened: if is_hastened { count - surplus } else { 0 } }
+    }
+}
+
+/// How many of the snapshots or backups that it has a schedule would delete because of a new plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Loss {
+    /// These are more than it keeps.
+    pub surplus: usize,
+    /// These are pushed out sooner, since new ones come more often.
+    pub hastened: usize,
+}
+
+impl Loss {
+    pub fn plus(self, other: Self) -> Self {
+        Self { surplus: self.surplus + other.surplus, hastened: self.hastened + other.hastened }
+    }
+
+    /// Fails if there is any. `things` is "snapshots" or "backups", and the message goes on from "this will".
+    pub fn check_none(self, schedule: &str, things: &str) -> Result<(), AdminError> {
+        let deeds = match (self.surplus, self.hastened) {
+            (0, 0) => return Ok(()),
+            (surplus, 0) => format!("{surplus} of its {things} for good"),
+            (0, hastened) => format!("{hastened} of its {things} sooner than it would have"),
+            (surplus, hastened) => format!("{surplus} of its {things} for good, and {hastened} more sooner"),
+        };
+        Err(refusal!(NotConfirmed, "this will replace {schedule}, and delete {deeds}"))
+    }
 }
 
 /// Makes, changes or removes one of a volume's schedules.
@@ -57,6 +91,8 @@ pub struct SetSchedule {
     pub name: String,
     /// With none, the schedule is removed if it is there. Its snapshots stay.
     pub plan: Option<Plan>,
+    /// Without this, a plan that would delete snapshots is refused.
+    pub may_delete: Added<12, ()>,
 }
 
 impl SetSchedule {

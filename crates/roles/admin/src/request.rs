@@ -82,3 +82,8 @@ pub(crate) fn names_of(all: &[Named]) -> Vec<String> {
 pub(crate) fn as_text<S: serde::Serializer>(id: &VolumeId, to: S) -> std::result::Result<S::Ok, S::Error> {
     to.collect_str(id)
 }
+
+/// Returns a call's leave to delete what a schedule has made. No call is stored, so this needs no finished upgrade.
+pub(crate) fn consent(may_delete: bool) -> compat::Added<12, ()> {
+    if may_delete { compat::Added::new(compat::Gate::early(), ()) } else { compat::Added::default() }
+}

@@ -84,6 +84,17 @@ pub struct Consent {
 }
 
 impl Consent {
+    /// Makes a change of which only the cluster knows whether it destroys something. `change` is told whether it may.
+    pub async fn if_needed<T>(&self, change: impl AsyncFn(bool) -> weir_admin::Result<T>) -> Result<T> {
+        match change(false).await {
+            Err(why) if why.code == weir_wire::ErrorCode::NotConfirmed => {
+                self.obtain(why.message.trim_start_matches("this will "))?;
+                Ok(change(true).await?)
+            }
+            outcome => Ok(outcome?),
+        }
+    }
+
     /// Asks for confirmation, unless `--yes` was given. `consequence` continues the sentence "This will".
     pub fn obtain(&self, consequence: &str) -> Result<()> {
         if self.yes {

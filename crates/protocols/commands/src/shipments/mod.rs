@@ -2,11 +2,12 @@
 
 pub mod hydration;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy, VolumeId, is_plain_name};
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
@@ -97,7 +98,7 @@ pub struct Place {
 pub struct Backup {
     pub name: String,
     pub place: Place,
-    /// When its snapshot was asked for.
+    /// When its snapshot was taken.
     pub unix_seconds: u64,
     pub size_bytes: u64,
     pub policy: Policy,
@@ -157,6 +158,27 @@ pub struct StartShipment {
     pub order: Order,
 }
 
+/// Backs volumes up as they are at one instant. The caller repeats it until it returns the shipments, which is once their
+/// snapshots have been taken. Nothing of it is stored before that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartBackups {
+    pub gate: Gate<12>,
+    /// This is drawn at random, so that the failure of one try is not that of the next.
+    pub attempt: u64,
+    pub target: String,
+    /// Each volume is given by its lasting identifier.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub backups: Vec<(ShipmentId, VolumeId)>,
+}
+
+/// Asks whether a cell counts a backup among those of a schedule, or has it as a base.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountsOnBackup {
+    pub gate: Gate<12>,
+    pub target: String,
+    pub name: String,
+}
+
 /// Does nothing to one that has ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CancelShipment {
@@ -213,6 +235,25 @@ pub struct SetBackupSchedule {
     pub target: String,
     /// With none, the schedule is removed if it is there. Its backups stay.
     pub plan: Option<Plan>,
+    pub company: Added<12, Company>,
+    /// Without this, a plan that would delete backups is refused.
+    pub may_delete: Added<12, ()>,
+}
+
+impl SetBackupSchedule {
+    /// Returns all that get the plan, in the order of their identifiers.
+    pub fn volumes(&self) -> Vec<VolumeId> {
+        let others = if let Some(Company::With(others)) = self.company.get() { &others[..] } else { &[] };
+        Vec::from_iter(BTreeSet::from_iter(others.iter().copied().chain([self.volume])))
+    }
+}
+
+/// With whom a schedule's volume is backed up. If nothing is said, that stays as it is for as long as the interval does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Company {
+    Nobody,
+    /// These volumes get the plan too, and all are taken at one instant.
+    With(#[serde(deserialize_with = "crate::bounded::list")] Vec<VolumeId>),
 }
 
 /// Lists a page of schedules, in the order of their volumes' lasting identifiers and then of their targets.
@@ -229,7 +270,9 @@ pub struct BackupScheduleReport {
     pub target: String,
     pub plan: Plan,
     pub newest: Option<String>,
-    /// The time since that was begun, or since the schedule was made.
+    /// How many other volumes are taken at the same instant, if any are.
+    pub together_with: Added<12, u32>,
+    /// The time since the newest was taken, or since the schedule was made.
     pub age_seconds: u64,
     pub is_overdue: bool,
     /// Why the last backup has failed, if it has.

@@ -5,17 +5,20 @@ mod schedules;
 mod shipments;
 mod targets;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 pub use imports::Import;
-pub use schedules::BackupSchedule;
+pub use schedules::{BackupSchedule, NewBackupSchedule};
 use serde::Serialize;
 pub use shipments::{Shipment, State};
 use weir_commands::shipments::hydration::PinBackup;
 use weir_commands::shipments::{
-    self as calls, Finding, Inquire, Order, Selection, ShipmentId, StartShipment,
+    self as calls, CountsOnBackup, Finding, Inquire, Order, Selection, ShipmentId, StartBackups,
+    StartShipment,
 };
 use weir_commands::volumes::{CreateVolumes, Filler};
-use weir_core::compat::Added;
-use weir_core::{CellId, Policy};
+use weir_core::compat::{Added, Gate};
+use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::{Client, Named, RequestId, Result};
@@ -31,7 +34,7 @@ pub struct Backup {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Facts {
-    /// When its snapshot was asked for.
+    /// When its snapshot was taken.
     pub unix_seconds: u64,
     pub size_bytes: u64,
     pub tenant: Option<String>,
@@ -127,12 +130,49 @@ impl Client {
         Ok(self.order(&StartShipment { gate, id, target: target.into(), order }).await?.into())
     }
 
-    /// The cell takes a snapshot soon after this has returned, and the backup holds that.
+    /// Returns once the volume's snapshot has been taken, which is what the backup holds.
     pub async fn back_up(&self, request: &RequestId, volume: &Named, target: &str) -> Result<Shipment> {
-        self.check_may::<StartShipment>()?;
-        let (cell, report) = self.describe(volume).await?;
-        let id = ShipmentId(request.number("back up", (report.lasting_id(), target)));
-        cell.start_shipment(id, target, Order::BackUp(report.lasting_id())).await
+        let started = self.back_up_together(request, std::slice::from_ref(volume), target).await?;
+        started.into_iter().next().ok_or_else(|| refusal!(Failed, "the cell has started no backup"))
+    }
+
+    /// Does the same for several volumes, which are taken at one instant. All are started, or none.
+    pub async fn back_up_together(
+        &self,
+        request: &RequestId,
+        volumes: &[Named],
+        target: &str,
+    ) -> Result<Vec<Shipment>> {
+        self.check_may::<StartBackups>()?;
+        let (cell, volumes) = self.find_together(volumes).await?;
+        let with_id = |volume| (ShipmentId(request.number("back up", (volume, target))), volume);
+        let (attempt, backups) = (self.host().random(), volumes.into_iter().map(with_id).collect());
+        let call = StartBackups { gate: Gate::early(), attempt, target: target.into(), backups };
+        let mut started = cell.order(&call).await?;
+        loop {
+            match started {
+                Some(reports) => return Ok(reports.into_iter().map(Into::into).collect()),
+                None => started = cell.change(&call).await.map_err(AdminError::in_part)??,
+            }
+        }
+    }
+
+    /// Returns the cell that has all the volumes, and their lasting identifiers, each once.
+    async fn find_together(&self, volumes: &[Named]) -> Result<(&Client, Vec<VolumeId>)> {
+        let (mut first, mut ids) = (None, Vec::new());
+        for volume in volumes {
+            let (cell, report) = self.describe(volume).await?;
+            let (one, other) = (first.get_or_insert((cell, &volume.name)).1, &volume.name);
+            if ids.first().is_some_and(|it: &VolumeId| it.cell != report.lasting_id().cell) {
+                let why = refusal!(
+                    InvalidRequest,
+                    "{one} and {other} are in different cells, so they cannot be backed up at one instant: give --apart"
+                );
+                return Err(why.volumes([one, other]));
+            }
+            ids.extend(Some(report.lasting_id()).filter(|id| !ids.contains(id)));
+        }
+        first.map(|(cell, _)| (cell, ids)).ok_or_else(|| refusal!(InvalidRequest, "no volume has been named"))
     }
 
     pub async fn verify_backup(&self, request: &RequestId, target: &str, name: &str) -> Result<Shipment> {
@@ -145,19 +185,35 @@ impl Client {
         cell.start_shipment(id, target, Order::Verify(cell.find_backup(target, name).await?)).await
     }
 
-    /// The cell that has the backup's volume is given the job, since it must stop counting the backup among those that it keeps.
     pub async fn delete_backup(&self, request: &RequestId, target: &str, name: &str) -> Result<Shipment> {
         self.check_may::<StartShipment>()?;
         let id = ShipmentId(request.number("delete backup", (target, name)));
-        let cell = match self.cell_of_volume(weir_commands::snapshots::volume_name_of(name)).await {
-            Ok(cell) => cell,
-            Err(_) => self.any_cell().await?,
-        };
-        if let Some(begun) = cell.shipment_here(id).await? {
+        if let (Some(begun), _) = self.earlier_try(id).await? {
             return Ok(begun);
         }
+        let cell = self.cell_that_counts_on(target, name).await?;
         let place = cell.find_entry(target, name).await?.map(|it| it.place);
         cell.start_shipment(id, target, Order::Delete { name: name.into(), place }).await
+    }
+
+    /// That cell is given a backup's deletion, since it must stop counting on it. The volume may have another name by now, so
+    /// every cell is asked, and one that is down may be the one.
+    async fn cell_that_counts_on(&self, target: &str, name: &str) -> Result<&Client> {
+        let cells = self.own_cells().await?;
+        let call = CountsOnBackup { gate: Gate::early(), target: target.into(), name: name.into() };
+        if cells.len() > 1 {
+            let ask = |cell| Client::ask(cell, &call).map(move |answer| (cell, answer));
+            let (mut answers, mut silence) =
+                (FuturesUnordered::from_iter(cells.iter().copied().map(ask)), Ok(()));
+            while let Some((cell, answer)) = answers.next().await {
+                match answer {
+                    Ok(true) => return Ok(cell),
+                    answer => silence = silence.and(answer.map(drop)),
+                }
+            }
+            silence?;
+        }
+        self.any_cell().await
     }
 
     /// The volume is there at once, but unless the restore is instant, nobody can use it until the shipment has succeeded.

@@ -69,6 +69,7 @@ impl Client {
         let cell = self.cell_numbered(number.unwrap_or_default()).await?;
         let (ids, tenants) = volumes.iter().map(|it| (it.lasting_id, it.tenant.clone())).unzip();
         let founding = Founding { store, volumes: ids, tenants };
+        let version = if std::ptr::eq(cell, any) { version } else { cell.cluster_version().await? };
         // The cell must know of the mirror first, so that it closes each volume in the step that creates it.
         cell.order(&CreateMirror { gate, mirror, remote, rpo_seconds, names: names.clone(), founding })
             .await?;

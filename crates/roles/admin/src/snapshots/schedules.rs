@@ -6,6 +6,7 @@ use weir_commands::schedules::{ListSchedules, Plan, ScheduleReport, SetSchedule}
 use weir_core::VolumeId;
 use weir_core::compat::{ClusterVersion, Gate};
 
+use crate::request::consent;
 use crate::{Client, Named, Result};
 
 #[derive(Clone, Debug, Serialize)]
@@ -39,12 +40,29 @@ impl Client {
         }
     }
 
-    /// Makes or changes a schedule. With no plan it removes it, and leaves its snapshots.
+    /// Makes or changes a schedule, unless that would delete snapshots. With no plan it removes it, and leaves its snapshots.
     pub async fn set_schedule(&self, volume: &Named, name: &str, plan: Option<Plan>) -> Result<()> {
+        self.replace_schedule(volume, name, plan, false).await
+    }
+
+    pub async fn replace_schedule(
+        &self,
+        volume: &Named,
+        name: &str,
+        plan: Option<Plan>,
+        may_delete: bool,
+    ) -> Result<()> {
         self.check_may::<SetSchedule>()?;
         let (cell, report) = self.describe(volume).await?;
         let gate = cell.gate_of_version_11().await?;
-        cell.order(&SetSchedule { gate, volume: report.info.id, name: name.into(), plan }).await
+        cell.order(&SetSchedule {
+            gate,
+            volume: report.info.id,
+            name: name.into(),
+            plan,
+            may_delete: consent(may_delete),
+        })
+        .await
     }
 
     pub async fn schedules_of(&self, volume: &Named) -> Result<Vec<Schedule>> {

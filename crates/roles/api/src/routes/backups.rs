@@ -156,7 +156,8 @@ pub struct NewBackup {
 
 /// Back a volume up
 ///
-/// `request` is a name of the caller's choice. A repeat with the same one finds the same shipment.
+/// The backup is of an instant before the answer. `request` is a name of the caller's choice. A repeat with the same one finds the
+/// same shipment until an hour after its end, and then counts as a new request.
 #[utoipa::path(put, path = "/v1/volumes/{volume}/backups/{request}", params(("volume" = Name, Path), ("request" = Name, Path), Guard),
     request_body = NewBackup, responses((status = 202, description = "It has been started.", body = Shipment)))]
 pub async fn back_up(
@@ -307,7 +308,7 @@ pub struct BackupSchedule {
     /// The name of its newest whole backup.
     #[schema(required)]
     newest: Option<String>,
-    /// The time since that was begun, or since the schedule was made.
+    /// The time since that was taken, or since the schedule was made.
     age_seconds: u64,
     overdue: bool,
     /// Why the last backup has failed, if it has.
@@ -354,6 +355,9 @@ pub struct NewBackupSchedule {
     /// How many of its newest backups stay. It deletes its older ones.
     #[schema(minimum = 1, maximum = 1000)]
     keep: u32,
+    /// Without this, a change that would delete backups is refused with `not_confirmed`, and the message says how many.
+    #[serde(default)]
+    may_delete: bool,
 }
 
 /// Make or change a schedule of backups
@@ -365,11 +369,13 @@ pub async fn set_backup_schedule(
     caller: Caller,
     At((volume, target)): At<(String, String)>,
     Asking(Guard { id }): Asking<Guard>,
-    Body(NewBackupSchedule { every_seconds, keep }): Body<NewBackupSchedule>,
+    Body(NewBackupSchedule { every_seconds, keep, may_delete }): Body<NewBackupSchedule>,
 ) -> Reply<BackupSchedules> {
     let volume = named(volume, id);
     let set = async move |client: &Client| {
-        client.set_backup_schedule(&volume, &target, Some(Plan { every_seconds, keep })).await?;
+        let plan = Some(Plan { every_seconds, keep });
+        let new = backups::NewBackupSchedule { target: &target, plan, is_apart: false, may_delete };
+        client.set_backup_schedules(std::slice::from_ref(&volume), new).await?;
         schedules_of(client, &volume).await.map_err(AdminError::in_part)
     };
     Ok(Json(caller.run(set).await?))

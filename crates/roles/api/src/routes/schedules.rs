@@ -63,6 +63,9 @@ pub struct NewSchedule {
     /// How many of its newest snapshots stay. Its older ones are deleted, unless they are held or in use.
     #[schema(minimum = 1, maximum = 1000)]
     keep: u32,
+    /// Without this, a change that would delete snapshots is refused with `not_confirmed`, and the message says how many.
+    #[serde(default)]
+    may_delete: bool,
 }
 
 /// Make or change a schedule of snapshots
@@ -74,11 +77,11 @@ pub async fn set_schedule(
     caller: Caller,
     At((volume, name)): At<(String, String)>,
     Asking(Which { id }): Asking<Which>,
-    Body(NewSchedule { every_seconds, keep }): Body<NewSchedule>,
+    Body(NewSchedule { every_seconds, keep, may_delete }): Body<NewSchedule>,
 ) -> Reply<Schedules> {
     let volume = named(volume, id);
     let set = async move |client: &Client| {
-        client.set_schedule(&volume, &name, Some(Plan { every_seconds, keep })).await?;
+        client.replace_schedule(&volume, &name, Some(Plan { every_seconds, keep }), may_delete).await?;
         schedules_of(client, &volume).await.map_err(AdminError::in_part)
     };
     Ok(Json(caller.run(set).await?))

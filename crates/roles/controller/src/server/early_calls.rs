@@ -7,8 +7,9 @@ use weir_commands::copies::AskToRead;
 use weir_commands::moves::ListMoves;
 use weir_commands::names::{CheckNameIsUnused, ReleaseNames};
 use weir_commands::recovery::{BeginCell, GoOn};
-use weir_commands::shipments::ClaimShipments;
+use weir_commands::schedules::SetSchedule;
 use weir_commands::shipments::hydration::FindOwner;
+use weir_commands::shipments::{ClaimShipments, CountsOnBackup, SetBackupSchedule, StartBackups};
 use weir_commands::turns::AskAboutTurn;
 use weir_rpc::Call;
 use weir_wire::control::keys::ShowRootKeys;
@@ -28,6 +29,7 @@ const EARLY: &[u16] = &[
     CannotRejoin::METHOD,
     CheckNameIsUnused::METHOD,
     ClaimShipments::METHOD,
+    CountsOnBackup::METHOD,
     FindName::METHOD,
     FindOwner::METHOD,
     GoOn::METHOD,
@@ -35,7 +37,10 @@ const EARLY: &[u16] = &[
     Lookup::METHOD,
     ReleaseNames::METHOD,
     ReportBlank::METHOD,
+    SetBackupSchedule::METHOD,
+    SetSchedule::METHOD,
     ShowRootKeys::METHOD,
+    StartBackups::METHOD,
     WhichDisks::METHOD,
 ];
 

@@ -134,6 +134,7 @@ pub struct BackupJob {
     pub name: String,
     pub unix_seconds: u64,
     pub is_scheduled: bool,
+    /// Only an earlier release has recorded backups before their snapshots.
     pub cut: Option<Cut>,
     /// A mover has been given it, so its base and its family stay as they are.
     pub is_begun: bool,
@@ -156,9 +157,13 @@ pub struct BackupScheduleRecord {
     pub volume: VolumeId,
     pub target: String,
     pub plan: Plan,
+    /// Those of these volumes whose schedules have the same list are taken at one instant.
+    pub together: Added<12, Vec<VolumeId>>,
+    /// The time of day at which it was made.
+    pub made_unix_seconds: Added<12, u64>,
     /// These two are by the cell's clock.
     pub due: Duration,
-    /// When the newest whole backup was begun, or the schedule made.
+    /// When its last whole backup was taken, or the schedule made.
     pub fresh_at: Duration,
     pub last: Option<ShipmentId>,
     /// Its backups, oldest first. It deletes no others.

@@ -56,6 +56,12 @@ impl ControllerState {
         match (call.plan, schedules.remove(&call.name)) {
             (None, _) => {}
             (Some(plan), Some(old)) => {
+                if call.may_delete.get().is_none() {
+                    let is_own = |&id: &VolumeId| self.volumes[id].record.scheduled_by.get() == Some(&old.id);
+                    let count = self.volumes.snapshots_of(&volume).filter(is_own).count();
+                    let which = format!("the schedule '{}' of volume '{volume}'", call.name);
+                    old.plan.loss_if_changed_to(plan, count).check_none(&which, "snapshots")?;
+                }
                 let due = old.plan.due_if_changed_to(plan, old.due, self.clock.read(self.cx.now));
                 schedules.insert(call.name.clone(), Schedule { plan, due, ..old });
             }

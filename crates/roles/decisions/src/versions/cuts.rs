@@ -26,7 +26,7 @@ use crate::ownership::{Action, Sessions, Volumes};
 use crate::records::VolumeRecord;
 
 /// Writes to all of a group wait for its slowest owner, so a large group would seldom succeed.
-const MAX_TOGETHER: usize = 64;
+pub const MAX_TOGETHER: usize = 64;
 const MAX_REQUESTS: usize = 4096;
 /// Status, a list and the start of a term each visit every snapshot in one step, which takes about 0.15 s for this many.
 pub const MAX_SNAPSHOTS: usize = 100_000;

@@ -35,7 +35,7 @@ use crate::ownership::{Sessions, Volumes};
 use crate::records::{Key, Version, VersionKind, VersionTree, VolumeRecord};
 
 pub use clones::Branch;
-pub use cuts::{MAX_SNAPSHOTS, TakenCut};
+pub use cuts::{MAX_SNAPSHOTS, MAX_TOGETHER, TakenCut};
 
 /// The tree of versions, and the work that is pending on it. Only the tree is durable.
 pub struct Versions {

@@ -218,7 +218,13 @@ impl Admin {
         // A rollback gives the volume another identifier.
         let set = async |plan| loop {
             let id = self.describe(volume).await.info.id;
-            let call = SetSchedule { gate: Gate::early(), volume: id, name: name.into(), plan };
+            let call = SetSchedule {
+                gate: Gate::early(),
+                volume: id,
+                name: name.into(),
+                plan,
+                may_delete: weir_core::compat::Added::new(Gate::early(), ()),
+            };
             let outcome = controllers.call(&call).await;
             tracing::info!(volume.name, ?call, ?outcome);
             match outcome {

@@ -26,12 +26,15 @@ pub enum Command {
     /// Add, list and remove the buckets and folders that backups go to
     #[command(subcommand)]
     Target(target::Command),
-    /// Back volumes up. Only what has changed since the last backup is copied
+    /// Back volumes up, all as they are at one instant before this returns. Only what has changed since the last backup is copied
     Create {
         #[arg(required = true, value_name = "VOLUME", value_parser = volume_name)]
         volumes: Vec<String>,
         #[arg(long, value_name = "TARGET")]
         to: String,
+        /// Take each volume at an instant of its own. They may then be in several cells, and more than 64
+        #[arg(long)]
+        apart: bool,
         /// Return only when the backups are whole. They go on if this command is interrupted
         #[arg(long)]
         wait: bool,
@@ -78,7 +81,7 @@ pub enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// Back volumes up at intervals, and delete their older backups
+    /// Back volumes up together at intervals, and delete their older backups
     Schedule(schedule::Set),
     /// List the schedules, with the age of each one's newest backup
     Schedules,
@@ -103,14 +106,14 @@ impl Command {
         let request = client.new_request();
         match self {
             Self::Target(command) => command.run(client, output).await,
-            Self::Create { volumes, to, wait } => {
+            Self::Create { volumes, to, apart, wait } => {
                 // A mistyped name must not leave the others started.
                 let find = async |name: &String| client.volume(&name.into()).await.map(|it| it.named());
                 let volumes: Vec<_> =
                     stream::iter(&volumes).map(&find).buffered(STARTS_AT_ONCE).try_collect().await?;
-                let start = |volume| client.changing(client.back_up(&request, volume, &to));
-                let started =
-                    stream::iter(&volumes).map(start).buffered(STARTS_AT_ONCE).try_collect().await?;
+                let start = |group| client.changing(client.back_up_together(&request, group, &to));
+                let groups = stream::iter(volumes.chunks(if apart { 1 } else { volumes.len() }));
+                let started = groups.map(start).buffered(STARTS_AT_ONCE).try_concat().await?;
                 let all = if wait { follow(client, "Backing up", started).await? } else { started };
                 let names = some_of(&Vec::from_iter(all.iter().map(|it| it.name.clone())));
                 output.show(&all, || match wait {

@@ -9,7 +9,7 @@ use weir_commands::schedules::Plan;
 
 use crate::commands::volume::volume_name;
 use crate::terminal::phrase::age;
-use crate::terminal::{Output, Table};
+use crate::terminal::{Consent, Output, Table};
 
 #[derive(clap::Args)]
 pub struct Which {
@@ -30,14 +30,31 @@ pub struct Set {
     /// How many of its newest snapshots stay. Its older ones are deleted, unless they are held or in use
     #[arg(long, value_name = "COUNT")]
     keep: u32,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 impl Set {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { which: Which { volume, name }, every, keep } = self;
-        let plan = Plan { every_seconds: every.as_secs(), keep };
-        client.set_schedule(&volume.as_str().into(), &name, Some(plan)).await?;
-        list(client, Some(volume), output).await
+        let Self { which: Which { volume, name }, every, keep, consent } = self;
+        let (plan, named) =
+            (Plan { every_seconds: every.as_secs(), keep }, client.volume(&volume.into()).await?.named());
+        let old = client.schedules_of(&named).await?.into_iter().find(|it| it.name == name);
+        consent
+            .if_needed(async |may_delete| {
+                client.replace_schedule(&named, &name, Some(plan), may_delete).await
+            })
+            .await?;
+        let schedules = client.schedules_of(&named).await?;
+        output.show(&schedules, || match old.filter(|it| (it.every_seconds, it.keep) != (plan.every_seconds, keep)) {
+            Some(old) => format!(
+                "Replaced the schedule '{name}', which kept {} at intervals of {}. Another --name adds a schedule.\n{}",
+                old.keep,
+                age(old.every_seconds),
+                table(&schedules)
+            ),
+            None => table(&schedules),
+        })
     }
 }
 

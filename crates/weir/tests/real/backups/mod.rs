@@ -122,6 +122,7 @@ fn bad_input_gets_a_clear_error_and_s3_is_never_used_without_credentials() {
         "backup schedule disk --to vault --every 1s --keep 1",
         "from a minute to a year",
     );
+    assert_refused(&cluster, "backup unschedule disk --to vault", "has no schedule at 'vault'");
     assert!(items(&cluster.json("backup shipments")).is_empty());
     assert_refused(&cluster, &format!("backup delete {} --from vault", back_up(&cluster, "disk")), "--yes");
 }

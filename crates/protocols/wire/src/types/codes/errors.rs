@@ -96,7 +96,7 @@ codes! {
         InvalidPolicy = "invalid_policy",
         /// Several deleted volumes, nodes or disks fit the request, so it must say which is meant.
         Ambiguous = "ambiguous",
-        /// The command destroys something, and has not been given `--yes` or a yes at its prompt.
+        /// The command destroys something, and has not been given `--yes`, a yes at its prompt or, in the API, `may_delete`.
         NotConfirmed = "not_confirmed",
         /// A change through the HTTP API lacks the header `If-Match`.
         PreconditionRequired = "precondition_required",

@@ -150,6 +150,8 @@ codes! {
         ScheduleOverdue = "schedule_overdue",
         /// A volume's newest scheduled backup is older than one and a half intervals.
         BackupOverdue = "backup_overdue",
+        /// A volume's last backup to a target has failed.
+        BackupFailed = "backup_failed",
         /// The newest state that both sites of a mirror have is older than its RPO.
         MirrorOverdue = "mirror_overdue",
         /// Both sites of a mirror take writes, or neither does.

@@ -35,7 +35,9 @@ pub(super) use self::nodes::pass_on;
 use self::nodes::throttle;
 use self::queries::{answer_about_turn, find, list, list_in_scope, look_up, query, query_as};
 use self::settings::{change_admitted, change_if_unchanged};
-use self::shipments::{answer_letter, change_mirror, claim_shipments, inquire, start_move};
+use self::shipments::{
+    answer_letter, change_mirror, claim_shipments, inquire, start_backups, start_move, start_shipment,
+};
 use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
 use super::commands::Commands;
 use super::cordons::{drain, once_recorders_have_followed, withdraw};
@@ -204,10 +206,11 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::AddTarget(call, to) => answer(dispatcher, to, |state| state.add_target(call.target)),
         AdminCall::RemoveTarget(call, to) => answer(dispatcher, to, |state| state.remove_target(&call.name)),
         AdminCall::ListTargets(_, to) => list(dispatcher, to, |state| state.list_targets()),
-        AdminCall::StartShipment(call, to) => {
-            let unix_seconds = dispatcher.0.host.unix_time().as_secs();
-            answer(dispatcher, to, |state| state.start_shipment(call, unix_seconds))
+        AdminCall::StartShipment(call, to) => dispatcher.answer(to, |leader| start_shipment(leader, call)),
+        AdminCall::StartBackups(call, to) => {
+            dispatcher.answer(to, |leader| start_backups(leader, turn, call))
         }
+        AdminCall::CountsOnBackup(call, to) => list(dispatcher, to, |state| state.counts_on_backup(&call)),
         AdminCall::CancelShipment(call, to) => answer(dispatcher, to, |state| state.cancel_shipment(call.id)),
         AdminCall::ListShipments(call, to) => list(dispatcher, to, |state| state.list_shipments(call)),
         AdminCall::SetBackupSchedule(call, to) => {

@@ -6,8 +6,11 @@ use std::time::Duration;
 use weir_commands::admin::Fence;
 use weir_commands::mirrors::{ChangeMirror, Letter, MirrorChange, Reply};
 use weir_commands::moves::{MoveId, StartMove};
-use weir_commands::shipments::{ClaimShipments, Orders};
+use weir_commands::shipments::{ClaimShipments, Order, Orders, ShipmentReport, StartBackups, StartShipment};
+use weir_commands::turns::Turn;
+use weir_core::compat::Gate;
 use weir_decisions::state::ControllerState;
+use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::types::{NotActive, Outcome};
 
@@ -16,6 +19,42 @@ use super::uses::once_unused;
 use crate::server::leader::Leader;
 
 const HOLD: Duration = Duration::from_secs(1);
+
+pub async fn start_backups(
+    leader: Rc<Leader>,
+    turn: Rc<Turn>,
+    call: StartBackups,
+) -> Outcome<Option<Vec<ShipmentReport>>> {
+    ask_for_cuts(&leader, &call, turn.stamped_at().unwrap_or(leader.host.now())).await
+}
+
+async fn ask_for_cuts(
+    leader: &Rc<Leader>,
+    call: &StartBackups,
+    wanted_at: Instant,
+) -> Outcome<Option<Vec<ShipmentReport>>> {
+    let unix_seconds = leader.host.unix_time().as_secs();
+    let outcome = leader.decide(|state| state.start_backups(call, wanted_at, unix_seconds));
+    if matches!(outcome, Ok(None)) {
+        let cut = leader.wake.until(|| !leader.look(|state| state.versions().awaits_cuts(call.attempt)));
+        let _ = leader.host.timeout(HOLD, cut).await;
+    }
+    leader.confirmed(outcome).await
+}
+
+/// An API server of the last release asks for a backup this way during an upgrade, and only once.
+pub async fn start_shipment(leader: Rc<Leader>, call: StartShipment) -> Outcome<ShipmentReport> {
+    let Order::BackUp(volume) = call.order else {
+        return leader.confirmed(leader.decide(|state| state.start_shipment(call))).await;
+    };
+    let (attempt, backups) = (leader.host.random(), vec![(call.id, volume)]);
+    let call = StartBackups { gate: Gate::early(), attempt, target: call.target, backups };
+    loop {
+        if let Some(outcome) = ask_for_cuts(&leader, &call, leader.host.now()).await?.transpose() {
+            return Ok(outcome.map(|mut reports| reports.remove(0)));
+        }
+    }
+}
 
 pub async fn claim_shipments(leader: Rc<Leader>, call: ClaimShipments) -> Outcome<Orders> {
     let claim = || {

@@ -4,51 +4,20 @@
 use std::time::Duration;
 
 use rand::Rng;
-use weir_commands::guarded::Revisions;
 use weir_commands::holds::BACKUP_HOLD;
-use weir_commands::seen::Bearer;
-use weir_commands::shipments::{Backup, Place, ShipmentId};
-use weir_commands::snapshots::{CreateSnapshots, Creation, volume_name_of};
+use weir_commands::shipments::{Place, ShipmentId};
+use weir_commands::snapshots::volume_name_of;
 use weir_core::VolumeId;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use crate::ownership::Action;
 use crate::records::{BackupJob, Cut, Job};
-
-/// No more snapshots are being taken at once.
-const MAX_CUTS: usize = 32;
-/// A snapshot that fails for a passing reason is tried again this often, and for this long.
-const BETWEEN_CUTS: Duration = Duration::from_secs(1);
-const CUT_WITHIN: Duration = Duration::from_secs(600);
 
 impl ControllerState {
     pub(super) fn present_head(&self, lasting_id: VolumeId) -> Result<VolumeId, AdminError> {
         let head = self.volumes.lasting(lasting_id).filter(|it| !it.info.is_snapshot);
         head.map(|it| it.info.id).ok_or_else(|| refusal!(VolumeChanged, "the volume has been deleted"))
-    }
-
-    pub(super) fn new_backup(
-        &mut self,
-        volume: VolumeId,
-        unix_seconds: u64,
-        is_scheduled: bool,
-    ) -> Result<Job, AdminError> {
-        let record = &self.volumes[self.present_head(volume)?].record;
-        self.check_allows(record.info.id, Action::BackUp)?;
-        let time = super::time_in_name(unix_seconds);
-        Ok(Job::BackUp(Box::new(BackupJob {
-            volume,
-            kin: volume_name_of(record.origin.as_ref().unwrap_or(&record.info.name)).into(),
-            name: format!("{}@{time}-{:08x}", record.info.name, self.cx.rng.random::<u32>()),
-            unix_seconds,
-            is_scheduled,
-            cut: None,
-            is_begun: false,
-            base: None,
-            is_base: false,
-        })))
     }
 
     fn backup_job(&self, id: ShipmentId) -> &BackupJob {
@@ -58,75 +27,6 @@ impl ControllerState {
     fn backup_job_mut(&mut self, id: ShipmentId) -> &mut BackupJob {
         let Job::BackUp(job) = &mut self.shipping.record_mut(id).job else { panic!("{id} is no backup") };
         job
-    }
-
-    /// The leader calls as a command does, so every rule for taking a snapshot holds.
-    pub(super) fn cut_for_backups(&mut self, gate: Gate<11>) {
-        for (id, call) in std::mem::take(&mut self.shipping.cutting) {
-            self.ask_for_cut(gate, id, call);
-        }
-        for _ in 0..self.shipping.to_cut.len().min(MAX_CUTS - self.shipping.cutting.len()) {
-            let id = self.shipping.to_cut.pop_front().expect("they have been counted");
-            if self.cx.now < self.shipping.under_way[&id].not_before {
-                self.shipping.to_cut.push_back(id);
-                continue;
-            }
-            let &BackupJob { volume, unix_seconds, .. } = self.backup_job(id);
-            match self.present_head(volume) {
-                Ok(head) => {
-                    let (request, volume) = (self.cx.rng.random(), &self.volumes[head].record.info.name);
-                    let name = format!("{volume}@to-{}-{request:016x}", self.shipping.records[&id].target);
-                    let seen = Added::always(vec![Bearer::Volume(head)]);
-                    let call =
-                        CreateSnapshots { request, names: vec![name], together: false, unix_seconds, seen };
-                    self.ask_for_cut(gate, id, call);
-                }
-                Err(why) => self.end_shipment(id, Err(why)),
-            }
-        }
-    }
-
-    fn ask_for_cut(&mut self, gate: Gate<11>, id: ShipmentId, call: CreateSnapshots) {
-        use weir_wire::ErrorCode::{NoSuchVolume, VolumeChanged};
-        let now = self.cx.now;
-        let is_hopeless =
-            self.shipping.under_way[&id].setback.as_ref().is_some_and(|it| now - it.0 > CUT_WITHIN);
-        match self.create_snapshots_if(&call, Revisions::default(), now) {
-            Ok(Creation::Pending) => _ = self.shipping.cutting.insert(id, call),
-            Ok(Creation::Done) => self.note_cut(gate, id, &call.names[0]),
-            // After a rename or a rollback, the next try finds the volume again.
-            Err(why)
-                if !is_hopeless
-                    && (why.class.is_worth_retrying()
-                        || matches!(why.code, NoSuchVolume | VolumeChanged)) =>
-            {
-                self.shipping.note_setback(id, now, why.message, BETWEEN_CUTS);
-                self.shipping.to_cut.push_back(id);
-            }
-            Err(why) => self.end_shipment(id, Err(why)),
-        }
-    }
-
-    fn note_cut(&mut self, gate: Gate<11>, id: ShipmentId, name: &str) {
-        let snapshot = self.volumes.find_snapshot(name).expect("it has been listed in this step");
-        self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, BACKUP_HOLD, true);
-        let (record, job) = (&self.volumes[snapshot].record, self.backup_job(id));
-        let identity = *record.identity.get().expect("a snapshot of version 11 has an identity");
-        let head = &self.volumes.named(volume_name_of(name)).expect("a snapshot has its volume").record.info;
-        let backup = Backup {
-            name: job.name.clone(),
-            place: Place { family: identity, identity },
-            unix_seconds: job.unix_seconds,
-            size_bytes: record.info.size_bytes,
-            policy: head.policy,
-            shared: head.shared,
-            tenant: head.tenant.clone(),
-        };
-        self.backup_job_mut(id).cut = Some(Cut { snapshot, backup });
-        self.save_shipment(id);
-        self.shipping.under_way.insert(id, Default::default());
-        self.shipping.to_lease.push_back(id);
-        self.tell_movers();
     }
 
     /// Chooses its base, unless that has been done. Returns false if a better one is on its way.
@@ -216,9 +116,12 @@ impl ControllerState {
     }
 
     /// A snapshot turns overwrites into new blocks, so a backup that gets nowhere must not keep one while room runs out.
-    pub(super) fn check_may_stall(&self, id: ShipmentId) -> Result<(), AdminError> {
-        let has_snapshot = self.shipping.records[&id].backup_job().is_some_and(|job| job.cut.is_some());
-        match self.stall_of(id).filter(|_| has_snapshot && self.space.is_about_to_refuse(&self.volumes)) {
+    pub(super) fn check_can_back_up(&self, id: ShipmentId) -> Result<(), AdminError> {
+        let Some(job) = self.shipping.records[&id].backup_job() else { return Ok(()) };
+        if job.cut.is_none() {
+            return Err(refusal!(Failed, "the controller that was to take its snapshot has been replaced"));
+        }
+        match self.stall_of(id).filter(|_| self.space.is_about_to_refuse(&self.volumes)) {
             Some(why) => Err(refusal!(
                 NoSpace,
                 "it has been given up, because the cell needs the room of its snapshot: {why}"

@@ -24,7 +24,22 @@ impl ControllerState {
         let record = &self.shipping.records[&id];
         let is_awaited =
             || record.copy_job().is_some() && (self.is_in_round(id) || self.shipping.moves.awaits(id));
-        self.is_past_its_hour(record) && self.unfinished_volume_of(id).is_none() && !is_awaited()
+        self.is_past_its_hour(record)
+            && self.unfinished_volume_of(id).is_none()
+            && !is_awaited()
+            && !self.is_last_failure(record)
+    }
+
+    /// Status warns of it until a later backup of its volume has ended.
+    fn is_last_failure(&self, record: &ShipmentRecord) -> bool {
+        let volume_of = |it: &ShipmentRecord| it.backup_job().map(|job| job.volume);
+        let is_later = |it: &ShipmentRecord| {
+            it.since > record.since
+                && volume_of(it) == volume_of(record)
+                && it.target == record.target
+                && it.tells_of_backups()
+        };
+        self.failure_to_tell(record).is_some() && !self.shipping.records.values().any(is_later)
     }
 
     fn is_past_its_hour(&self, record: &ShipmentRecord) -> bool {

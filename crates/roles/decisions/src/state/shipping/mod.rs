@@ -6,6 +6,7 @@
 mod backups;
 mod closed;
 mod copies;
+mod cuts;
 mod hydration;
 mod inquiries;
 mod leases;
@@ -26,7 +27,6 @@ use std::time::Duration;
 use weir_commands::copies::Remote;
 use weir_commands::shipments::hydration::Source;
 use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment, Target, check_backup_name};
-use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_host::Instant;
@@ -38,6 +38,7 @@ use super::ControllerState;
 use crate::keys::Keys;
 use crate::records::{BackupScheduleRecord, Job, Key, ShipmentRecord, ShippingRecords};
 
+const CANCELLED: &str = "it has been cancelled";
 const MAX_TARGETS: usize = 64;
 /// A command is refused while this many have not ended.
 const MAX_UNDER_WAY: usize = 16_384;
@@ -53,10 +54,8 @@ pub struct Shipping {
     /// Each has the number in its record's key.
     schedules: BTreeMap<(VolumeId, String), (u64, BackupScheduleRecord)>,
     records: BTreeMap<ShipmentId, ShipmentRecord>,
-    /// The shipments that have not ended. Each is in one of the next four too.
+    /// The shipments that have not ended. Each is in one of the next two too.
     under_way: BTreeMap<ShipmentId, Progress>,
-    to_cut: VecDeque<ShipmentId>,
-    cutting: BTreeMap<ShipmentId, CreateSnapshots>,
     to_lease: VecDeque<ShipmentId>,
     leases: BTreeMap<u64, leases::Lease>,
     /// When each was last heard from.
@@ -70,7 +69,7 @@ pub struct Shipping {
     /// The time of day at the last tick.
     unix_seconds: u64,
     next_shipment: ShipmentId,
-    next_schedule: (VolumeId, String),
+    turns: schedules::Turns,
     /// This changes whenever a mover may have something new to do.
     news: u64,
 }
@@ -115,7 +114,7 @@ impl Shipping {
         if record.end.is_none() {
             self.under_way.insert(id, Progress { done_bytes: record.saved_bytes, ..Progress::default() });
             match &record.job {
-                Job::BackUp(job) if job.cut.is_none() => self.to_cut.push_back(id),
+                Job::BackUp(job) if job.cut.is_none() => {}
                 Job::Restore { .. } | Job::Hydrate(_) => self.to_lease.push_front(id),
                 _ => self.to_lease.push_back(id),
             }
@@ -183,23 +182,16 @@ impl ControllerState {
         Ok(())
     }
 
-    /// The time of day only names a backup, and shows its age.
-    pub fn start_shipment(
-        &mut self,
-        call: StartShipment,
-        unix_seconds: u64,
-    ) -> Result<ShipmentReport, AdminError> {
+    pub fn start_shipment(&mut self, call: StartShipment) -> Result<ShipmentReport, AdminError> {
         let (gate, StartShipment { id, target, order, .. }) = (self.gate_of_shipping()?, call);
         if self.is_remembered(id) {
             return Ok(self.report_on_shipment(id));
         }
         self.shipping.target(&target)?;
-        if self.shipping.under_way.len() >= MAX_UNDER_WAY {
-            return Err(refusal!(LimitReached, "{MAX_UNDER_WAY} shipments are under way already"));
-        }
+        self.check_takes_shipments()?;
         self.check_can_record(1)?;
         let job = match order {
-            Order::BackUp(volume) => self.new_backup(volume, unix_seconds, false)?,
+            Order::BackUp(_) => return Err(refusal!(InvalidRequest, "a backup begins with its snapshot")),
             Order::Restore { backup, volume, is_instant: true } => {
                 check_backup_name(&backup.name)?;
                 self.new_hydration(Source::Backup(backup), volume)?
@@ -217,6 +209,13 @@ impl ControllerState {
         };
         self.add_shipment(gate, id, target, job);
         Ok(self.report_on_shipment(id))
+    }
+
+    fn check_takes_shipments(&self) -> Result<(), AdminError> {
+        match self.shipping.under_way.len() {
+            MAX_UNDER_WAY.. => Err(refusal!(LimitReached, "{MAX_UNDER_WAY} shipments are under way already")),
+            _ => Ok(()),
+        }
     }
 
     fn add_shipment(&mut self, gate: Gate<11>, id: ShipmentId, target: String, job: Job) {
@@ -246,16 +245,15 @@ impl ControllerState {
         self.gate_of_shipping()?;
         if self.shipping.under_way.contains_key(&id) {
             self.check_can_cancel(id)?;
-            self.end_shipment(id, Err(refusal!(Failed, "it has been cancelled")));
+            self.end_shipment(id, Err(refusal!(Failed, "{CANCELLED}")));
         }
         Ok(())
     }
 
     fn end_shipment(&mut self, id: ShipmentId, outcome: Result<(), AdminError>) {
-        let Shipping { under_way, to_cut, cutting, to_lease, leases, .. } = &mut self.shipping;
+        let Shipping { under_way, to_lease, leases, .. } = &mut self.shipping;
         under_way.remove(&id).expect("a shipment ends once");
-        [to_cut, to_lease].into_iter().for_each(|queue| queue.retain(|&it| it != id));
-        cutting.remove(&id);
+        to_lease.retain(|&it| it != id);
         leases.retain(|_, lease| lease.shipment != id);
 
         let ended_unix_seconds =
@@ -289,8 +287,7 @@ impl ControllerState {
         if !self.shipping.schedules.is_empty() || !self.shipping.records.is_empty() {
             self.clock.save(&mut self.cx, SAVE_CLOCK_WITHIN);
         }
-        self.follow_backup_schedules(gate, unix_seconds);
-        self.cut_for_backups(gate);
+        self.follow_backup_schedules();
         self.follow_mirrors();
         self.follow_moves();
         let next = self.shipping.records.range(self.shipping.next_shipment..).map(|(&id, _)| id);
@@ -309,7 +306,7 @@ impl ControllerState {
         let record = &self.shipping.records[&id];
         let age = now.saturating_sub(record.since);
         if record.end.is_none() {
-            if let Err(why) = self.check_can_fill(id, age).and_then(|()| self.check_may_stall(id)) {
+            if let Err(why) = self.check_can_fill(id, age).and_then(|()| self.check_can_back_up(id)) {
                 self.end_shipment(id, Err(why));
             }
         } else if self.drop_needless_snapshot(id) && self.may_forget(id) {

@@ -1,5 +1,6 @@
 //! What commands and status are told of backups.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -14,12 +15,22 @@ use weir_core::VolumeId;
 use weir_wire::{Warning, warning};
 
 use super::ControllerState;
-use crate::records::{BackupScheduleRecord, Closed, Contents, Job, VolumeRecord};
+use crate::records::{BackupScheduleRecord, Closed, Contents, Job, ShipmentRecord, VolumeRecord};
 
 const STALLED_AFTER: Duration = Duration::from_secs(300);
 /// A backup may take half of its interval, and at least this long.
 const LEAST_GRACE: Duration = Duration::from_secs(300);
 pub(super) const NO_MOVER: &str = "no mover is running";
+
+impl ShipmentRecord {
+    /// Whether it is a backup that has succeeded, or one whose failure no schedule and no operator knows of.
+    pub(super) fn tells_of_backups(&self) -> bool {
+        match (self.backup_job(), &self.end) {
+            (Some(job), Some(Err(why))) => !job.is_scheduled && why.message != super::CANCELLED,
+            (job, end) => job.is_some() && end.is_some(),
+        }
+    }
+}
 
 impl ControllerState {
     pub fn list_targets(&self) -> Vec<TargetReport> {
@@ -80,10 +91,6 @@ impl ControllerState {
         }
     }
 
-    fn age_of(&self, schedule: &BackupScheduleRecord) -> Duration {
-        self.clock.read(self.cx.now).saturating_sub(schedule.fresh_at)
-    }
-
     fn is_overdue(&self, schedule: &BackupScheduleRecord) -> bool {
         let every = schedule.plan.every();
         self.age_of(schedule) > every + LEAST_GRACE.max(every / 2)
@@ -99,6 +106,10 @@ impl ControllerState {
             target: it.target.clone(),
             plan: it.plan,
             newest: it.kept.last().map(|(name, _)| name.clone()),
+            together_with: match self.group_of(it).len() as u32 {
+                count @ 2.. => it.together.clone().map(|_| count - 1),
+                _ => Default::default(),
+            },
             age_seconds: self.age_of(it).as_secs(),
             is_overdue: self.is_overdue(it),
             failure: setback.map(Into::into).or(it.failure.clone()),
@@ -113,11 +124,43 @@ impl ControllerState {
     /// Those of deleted volumes are left out.
     fn live_backup_schedules(&self) -> impl Iterator<Item = &BackupScheduleRecord> {
         let all = self.shipping.schedules.values().map(|(_, it)| it);
-        // A purged volume's counts until its next time, when it is removed.
-        all.filter(|it| match self.volumes.get(it.volume) {
-            Some(volume) => volume.record.is_listed,
-            None => it.failure.is_none() || self.volumes.lasting(it.volume).is_some(),
-        })
+        all.filter(|it| self.volumes.lasting(it.volume).is_some())
+    }
+
+    /// An overdue schedule has its own warning.
+    fn failed_backups_warning(&self) -> Option<Warning> {
+        let scheduled = self.live_backup_schedules().filter(|it| !self.is_overdue(it));
+        let scheduled = scheduled.filter_map(|it| Some((it.volume, &it.target, it.failure.as_ref()?)));
+        let mut failed = scheduled.chain(self.failures_that_stand());
+        let (volume, target, why) = failed.next()?;
+        let name = self.volumes.name_of(volume)?;
+        let warning = warning!(
+            BackupFailed,
+            "The last backup of volume '{name}' to '{target}' has failed: {why}. This lasts until another has been made, and concerns {} in all.",
+            failed.count() + 1
+        );
+        Some(warning.volume(&name))
+    }
+
+    /// Returns the backups without a schedule that have failed, and that no later one has made up for.
+    fn failures_that_stand(&self) -> impl Iterator<Item = (VolumeId, &String, &String)> {
+        let mut last = BTreeMap::<_, &ShipmentRecord>::new();
+        for (record, job) in self.shipping.records.values().filter_map(|it| Some((it, it.backup_job()?))) {
+            if record.tells_of_backups() {
+                let known = last.entry((job.volume, &record.target)).or_insert(record);
+                *known = if record.since > known.since { record } else { known };
+            }
+        }
+        last.into_iter()
+            .filter_map(|((volume, target), it)| Some((volume, target, self.failure_to_tell(it)?)))
+    }
+
+    /// Returns why a backup without a schedule has failed, if its volume and its target are still there.
+    pub(super) fn failure_to_tell<'a>(&self, record: &'a ShipmentRecord) -> Option<&'a String> {
+        let (job, why) = (record.backup_job()?, record.end.as_ref()?.as_ref().err()?);
+        let matters =
+            self.volumes.lasting(job.volume).is_some() && self.shipping.target(&record.target).is_ok();
+        (matters && record.tells_of_backups()).then_some(&why.message)
     }
 
     pub(in crate::state) fn backups_report(&self) -> BackupsReport {
@@ -139,6 +182,7 @@ impl ControllerState {
 
     pub(in crate::state) fn backup_warnings(&self) -> Vec<Warning> {
         let mut warnings = Vec::from_iter(self.hydration_warning());
+        warnings.extend(self.failed_backups_warning());
         let mut overdue = self.live_backup_schedules().filter(|it| self.is_overdue(it));
         if let Some(it) = overdue.find_map(|it| self.report_on_backup_schedule(it)) {
             let (why, minutes) = (it.failure.as_deref().unwrap_or("it is under way"), it.age_seconds / 60);

@@ -445,7 +445,13 @@ fn three_thousand_schedules_that_are_due_at_once_are_followed_a_few_at_a_time() 
         let volume = rig.create(&format!("v{nth}"), copies(2)).unwrap();
         owned.insert(volume, rig.take_over(gateway, volume, None));
         rig.cell
-            .set_schedule(&SetSchedule { gate: Gate::early(), volume, name: "auto".into(), plan })
+            .set_schedule(&SetSchedule {
+                gate: Gate::early(),
+                volume,
+                name: "auto".into(),
+                plan,
+                may_delete: Default::default(),
+            })
             .unwrap();
     }
     for _ in 0..200 {
@@ -471,7 +477,14 @@ fn three_thousand_backups_that_are_due_at_once_are_made_a_few_at_a_time() {
         let volume = rig.create(&format!("v{nth}"), copies(2)).unwrap();
         owned.insert(volume, rig.take_over(gateway, volume, None));
         rig.cell
-            .set_backup_schedule(SetBackupSchedule { gate, volume, target: "vault".into(), plan })
+            .set_backup_schedule(SetBackupSchedule {
+                gate,
+                volume,
+                target: "vault".into(),
+                plan,
+                company: Default::default(),
+                may_delete: Default::default(),
+            })
             .unwrap();
     }
     rig.cell.take_effects();

@@ -1,5 +1,6 @@
 //! Backups, and the movers that make and restore them.
 
+mod cuts;
 mod damage;
 mod hydration;
 mod increments;

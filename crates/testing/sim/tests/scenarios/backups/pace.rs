@@ -54,12 +54,10 @@ fn a_guest_keeps_its_ten_milliseconds_beside_a_backup_and_a_restore() {
 }
 
 /// Returns the MiB a second at which they are backed up right after they have been written.
-fn speed_of_scattered_changes(guest_stays: bool) -> f64 {
+fn speed_of_scattered_changes(spindles: u32, guest_stays: bool) -> f64 {
     let nodes = Shape::of_mebibytes(&[1024; 8]);
-    let site = Site::new(
-        0,
-        Shape { movers: 1, spindles: 4, max_extent_slots: 2048, flash_bytes: 128 * MIB, ..nodes },
-    );
+    let site =
+        Site::new(0, Shape { movers: 1, spindles, max_extent_slots: 2048, flash_bytes: 128 * MIB, ..nodes });
     let (cluster, host) = (&site.cluster, site.client.host());
     let disk = site.create("disk", 1024 * MIB);
     super::back_up(&site, &disk);
@@ -82,12 +80,12 @@ fn speed_of_scattered_changes(guest_stays: bool) -> f64 {
 
 #[test]
 fn scattered_changes_are_backed_up_at_thirty_mebibytes_a_second_right_after_they_are_written() {
-    let mib_per_second = speed_of_scattered_changes(true);
+    let mib_per_second = speed_of_scattered_changes(4, true);
     assert!(mib_per_second >= 30.0, "{mib_per_second} MiB/s");
 }
 
 #[test]
 fn a_guest_that_has_left_no_longer_holds_a_backup_back() {
-    let [beside_it, after_it] = [true, false].map(speed_of_scattered_changes);
+    let [beside_it, after_it] = [true, false].map(|stays| speed_of_scattered_changes(2, stays));
     assert!(after_it > 1.2 * beside_it, "{beside_it} MiB/s beside the guest, and {after_it} after it");
 }

@@ -101,6 +101,7 @@ impl ControllerState {
         let (name, all) = (&info.name, self.renamed_with(head));
         all.iter().try_for_each(|&it| self.check_allows(it, Action::Move))?;
         self.check_has_no_client_to_move(&all)?;
+        self.check_is_backed_up_alone(record.lasting_id())?;
         let mut holds =
             all.iter().filter_map(|&it| self.volumes[it].record.holds.get()).flat_map(|it| it.0.values());
         let why = if holds.any(|it| matches!(it, HoldOwner::Shipment(_))) {
