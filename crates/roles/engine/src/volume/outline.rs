@@ -16,7 +16,9 @@ impl Volume {
     }
 
     pub(super) async fn outline(&self, level: Level, range: Range<u64>) -> Result<Vec<Source>, IoError> {
-        assert!(self.ownership.info.is_snapshot, "only snapshots are compared");
+        if !self.ownership.info.is_snapshot {
+            return Err(IoError::Unreadable);
+        }
         let blocks = blocks_of(&range);
         self.wait_for_long_step().await;
         // This reads all the leaves at once. The loop below would read them in turn.

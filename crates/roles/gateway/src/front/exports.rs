@@ -353,11 +353,10 @@ pub async fn open_base(
     let export = snapshot_name_of(front, client, export).await?;
     let (volume, _) = parse_snapshot_name(&export).map_err(|_| OpenError::Unknown)?;
     let name = if name.contains('@') { name.into() } else { format!("{volume}@{name}") };
-    parse_export_name(&name)
-        .filter(|(name, _)| parse_snapshot_name(name).is_ok())
-        .ok_or(OpenError::Unknown)?;
     let identity = Some(format!("a client that compares it with {export}"));
-    Ok(Export { identity, ..open(front, client, &name).await? })
+    // An anchor leads to its volume whatever the name is.
+    let base = Export { identity, ..open(front, client, &name).await? };
+    if base.info.is_snapshot { Ok(base) } else { Err(OpenError::Unknown) }
 }
 
 /// Starts to read `base` on its own shard, for the client of `export`.

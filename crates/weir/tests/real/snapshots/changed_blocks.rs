@@ -88,3 +88,30 @@ fn a_snapshot_lists_its_bitmaps_and_a_missing_one_is_an_error() {
         assert!(!Command::new("nbdinfo").args(flags).output().unwrap().status.success(), "{export}, {base}");
     }
 }
+
+#[test]
+fn the_anchor_of_a_live_volume_is_no_base_and_no_export_to_compare() {
+    let cluster = start("");
+    cluster.store("disk", 1, "");
+    cluster.run("snapshot create disk@a disk@b");
+    let shown = cluster.run("volume show disk");
+    let anchor = shown.split_once("/disk/").unwrap().1.split_whitespace().next().unwrap();
+    for (export, base) in [("disk@b".into(), format!("a/{anchor}")), (format!("disk@b/{anchor}"), "a".into())]
+    {
+        let flags = [format!("--map=qemu:dirty-bitmap:{base}"), cluster.uri("g0", &export)];
+        assert!(!Command::new("nbdinfo").args(flags).output().unwrap().status.success(), "{export}, {base}");
+        assert_eq!(changed(&cluster, "disk@b", "a"), []);
+    }
+}
+
+#[test]
+fn a_background_export_has_its_changed_blocks() {
+    let cluster = start("");
+    cluster.store("disk", 1, "");
+    cluster.run("snapshot create disk@a");
+    cluster.write_pattern("disk", "b", Some(BLOCK..2 * BLOCK));
+    cluster.run("snapshot create disk@b");
+    let flags = ["--json", "--map=qemu:dirty-bitmap:a", &cluster.uri("g0", "disk@b%3Fbackground")];
+    let changes = ranges(&succeed(Command::new("nbdinfo").args(flags)), "offset", |span| span["type"] == 1);
+    assert_eq!(changes, Vec::from_iter(Some(BLOCK..2 * BLOCK)));
+}

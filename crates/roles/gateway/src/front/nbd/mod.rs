@@ -52,6 +52,10 @@ struct Visit {
     stream: Weak<dyn Stream>,
 }
 
+fn without_class(export: &str) -> &str {
+    export.strip_suffix(IN_BACKGROUND).unwrap_or(export)
+}
+
 impl Catalog for Visit {
     type Export = Export;
     /// A dirty bitmap is named after its base.
@@ -62,9 +66,8 @@ impl Catalog for Visit {
     }
 
     async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Export, ExportInfo), Unavailable> {
-        let plain = name.strip_suffix(IN_BACKGROUND);
-        let mut export = exports::open(&self.front, client, plain.unwrap_or(name)).await?;
-        export.is_background = plain.is_some();
+        let mut export = exports::open(&self.front, client, without_class(name)).await?;
+        export.is_background = name.ends_with(IN_BACKGROUND);
         export.check_host_is_at(self.origin)?;
         let info = ExportInfo {
             size_bytes: export.info.size_bytes,
@@ -85,7 +88,7 @@ impl Catalog for Visit {
     }
 
     async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String> {
-        exports::list_bases(&self.front, client, export).await.unwrap_or_default()
+        exports::list_bases(&self.front, client, without_class(export)).await.unwrap_or_default()
     }
 
     async fn find_bitmap(
@@ -94,7 +97,7 @@ impl Catalog for Visit {
         export: &str,
         name: &str,
     ) -> Result<Export, Unavailable> {
-        Ok(exports::open_base(&self.front, client, export, name).await?)
+        Ok(exports::open_base(&self.front, client, without_class(export), name).await?)
     }
 }
 
