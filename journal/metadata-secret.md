@@ -21,7 +21,7 @@ Instead such a controller derives a secret from its own key. Controllers pool wh
 So the loss of etcd is survived by any one controller, and after a renewal by none.
 
 The pool also makes a replacement one step. A controller seals only under a secret that is already in the store, so its successor has it.
-Whoever could read the store has had the secret, so each such revocation makes the authority issue the next one. The old one is retired once every recorder's copy has been
+Whoever could read the store has had the secret, so each such revocation makes the authority issue the next one, which since 0.5.0 is [that of the revocation's instant](bugs/first-copy-of-the-authority.md). The old one is retired once every recorder's copy has been
 written again. Retiring by count, such as keeping the newest two, needed no word from the recorders, but two quick replacements would have locked a cell out of its own copies.
 
 A cluster that switches TLS on has copies with only a checksum. Accepting those whenever the pool is new would let any node forge a copy just after etcd is lost.

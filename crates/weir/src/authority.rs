@@ -5,6 +5,7 @@
 //! ca-crl.pem          the list of what is in revoked/, for every holder of credentials
 //! issued/SERIAL.pem   each certificate that has been issued, so that it can be revoked once its holder has lost it
 //! revoked/SERIAL.pem
+//! last-leak           the instant whose secret seals the nodes' copy of the metadata
 //! successor           the path of the authority that has taken over from this one, if any has
 //! ```
 
@@ -17,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use weir_core::{Identity, Role};
 use weir_host::tls::Credentials;
-use weir_tls::{Authority, Issued};
+use weir_tls::{Authority, Issued, Leak};
 
 use crate::credentials::{self, AUTHORITY_CERTIFICATE, REVOCATIONS, read};
 use crate::files;
@@ -25,6 +26,7 @@ use crate::files;
 const KEY: &str = "ca-key.pem";
 const ISSUED: &str = "issued";
 const REVOKED: &str = "revoked";
+const LAST_LEAK: &str = "last-leak";
 const SUCCESSOR: &str = "successor";
 
 pub struct AuthorityDirectory {
@@ -45,12 +47,14 @@ impl AuthorityDirectory {
     }
 
     pub fn create(directory: &Path, lifetime: Duration) -> Result<()> {
-        Self::save_new(directory, &Authority::create(lifetime)?)
+        Self::save_new(directory, &Authority::create(lifetime)?, None)
     }
 
-    fn save_new(directory: &Path, authority: &Authority) -> Result<()> {
+    /// A new authority's secret ranks above those of all earlier ones.
+    fn save_new(directory: &Path, authority: &Authority, last_leak: Option<Leak>) -> Result<()> {
         Self::check_is_free(directory)?;
         files::create_directory(&std::path::absolute(directory)?)?;
+        note_leak(directory, last_leak)?;
         files::replace(&directory.join(AUTHORITY_CERTIFICATE), authority.certificate.as_bytes())?;
         files::replace_secret(&directory.join(KEY), authority.key.as_bytes())
     }
@@ -68,8 +72,8 @@ impl AuthorityDirectory {
             certificates.iter().try_for_each(|certificate| store(&folder, certificate))?;
         }
         let mut authority = Authority::create(lifetime)?;
-        authority.inherit_secrets(&self.authority, &revoked)?;
-        Self::save_new(directory, &authority)?;
+        authority.inherit_secrets(&self.authority)?;
+        Self::save_new(directory, &authority, self.last_leak()?)?;
         let successor = Self::open(directory)?;
         files::replace(&self.directory.join(SUCCESSOR), successor.directory.as_os_str().as_encoded_bytes())?;
         successor.revoke(&[])
@@ -113,7 +117,7 @@ impl AuthorityDirectory {
         let revoked = self.stored_in(REVOKED)?;
         credentials.revocations = Some(self.authority.revocation_list(&revoked)?);
         if to.role() == Role::Controller {
-            self.authority.add_metadata_secrets(&mut credentials, &revoked)?;
+            self.authority.add_metadata_secrets(&mut credentials, self.last_leak()?)?;
         }
         // The certificate is recorded before it is handed out, so that every one that is in use can be revoked.
         self.store_in(ISSUED, &Issued::parse(&credentials.certificate)?)?;
@@ -138,10 +142,23 @@ impl AuthorityDirectory {
     /// Revokes the certificates, and returns the path of the new revocation list.
     pub fn revoke(&self, certificates: &[Issued]) -> Result<PathBuf> {
         self.check_is_in_office()?;
+        if certificates.iter().any(Issued::could_read_store) {
+            note_leak(&self.directory, self.last_leak()?)?;
+        }
         certificates.iter().try_for_each(|certificate| self.store_in(REVOKED, certificate))?;
         let path = self.directory.join(REVOCATIONS);
         files::replace(&path, self.authority.revocation_list(&self.stored_in(REVOKED)?)?.as_bytes())?;
         Ok(path)
+    }
+
+    fn last_leak(&self) -> Result<Option<Leak>> {
+        if !self.directory.join(LAST_LEAK).try_exists()? {
+            return Ok(None);
+        }
+        let instant = read(&self.directory, LAST_LEAK)?.trim().parse::<u64>();
+        Ok(Some(Leak(
+            instant.with_context(|| format!("{} is no number", self.directory.join(LAST_LEAK).display()))?,
+        )))
     }
 
     fn store_in(&self, folder: &str, certificate: &Issued) -> Result<()> {
@@ -162,6 +179,10 @@ impl AuthorityDirectory {
         }
         Ok(certificates)
     }
+}
+
+fn note_leak(directory: &Path, last: Option<Leak>) -> Result<()> {
+    files::replace(&directory.join(LAST_LEAK), format!("{}\n", Leak::now_after(last).0).as_bytes())
 }
 
 fn store(folder: &Path, certificate: &Issued) -> Result<()> {

@@ -108,7 +108,12 @@ impl CopyEnd {
     /// Returns None unless a controller wrote the label, and for this recorder.
     pub fn at(label: &Label, recorder: &str, seal: &dyn Seal) -> Option<Self> {
         let Note { contents, signature } = codec::open(NOTE, &label.note).ok()?;
-        let is_genuine = seal.verify(&signed_part(label, &contents, recorder), &signature);
+        // A note of a release before 0.5.0 does not end with the edition that has signed it.
+        let last_edition =
+            codec::open(NOTE, &label.note).map_or(contents.edition, |(_, last): (Note, u64)| last);
+        let signed = signed_part(label, &contents, recorder);
+        seal.look_for_secrets(contents.edition, last_edition, &signed, &signature);
+        let is_genuine = seal.verify(&signed, &signature);
         is_genuine.then_some(Self { id: label.copy, bytes: label.bytes, contents })
     }
 
@@ -131,7 +136,10 @@ impl CopyEnd {
         self.contents.first_bytes.get_or_insert(self.bytes);
         let label = Label { copy: self.id, bytes: self.bytes, ballot, version, note: Vec::new() };
         let signature = seal.sign(&signed_part(&label, &self.contents, recorder));
-        Label { note: codec::seal(NOTE, &Note { contents: self.contents, signature }).into(), ..label }
+        Label {
+            note: codec::seal(NOTE, &(Note { contents: self.contents, signature }, seal.edition())).into(),
+            ..label
+        }
     }
 
     /// Returns its length when it held nothing that was out of date. A draft has none yet.

@@ -18,6 +18,8 @@ use crate::{Damage, ReadError, cluster_name};
 
 /// This lies beyond the keys of the history, so no backup or copy has it, and no restore or recovery erases it.
 const KEY: &str = "vault";
+/// Credentials can derive a secret of such a rank from that rank, so it is the secret's public name too.
+const FIRST_DATED_RANK: u64 = 1 << 63;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keyring {
@@ -59,7 +61,10 @@ impl Keyring {
                 rank,
                 signing_key: derive(material, "weir metadata: sign"),
                 hiding_key: derive(material, "weir metadata: hide"),
-                edition: u64::from_le_bytes(derive(material, "weir metadata: edition")),
+                edition: match rank {
+                    FIRST_DATED_RANK.. => rank,
+                    _ => u64::from_le_bytes(derive(material, "weir metadata: edition")),
+                },
             });
         }
     }
@@ -67,6 +72,16 @@ impl Keyring {
     /// Returns the public name of the secret that seals, if there is one.
     pub fn edition(&self) -> Option<u64> {
         self.secrets.last().map(|secret| secret.edition)
+    }
+
+    pub fn has_edition(&self, edition: u64) -> bool {
+        self.secrets.iter().any(|secret| secret.edition == edition)
+    }
+
+    pub fn take_in(&mut self, other: &Self) {
+        self.retired_below = self.retired_below.max(other.retired_below);
+        self.secrets.extend(other.secrets.iter().cloned());
+        self.secrets.retain(|secret| secret.rank >= self.retired_below);
     }
 
     /// Call this once no copy that counts is under an earlier secret, or under none.
@@ -117,9 +132,7 @@ impl Keyring {
                 None | Some(Err(Damage::Corrupt(_))) => Self::default(),
                 Some(read) => read?,
             };
-            all.retired_below = all.retired_below.max(self.retired_below);
-            all.secrets.extend(self.secrets.iter().cloned());
-            all.secrets.retain(|secret| secret.rank >= all.retired_below);
+            all.take_in(self);
             change(&mut all);
             let bytes = all.to_bytes();
             if stored.as_ref() == Some(&bytes)

@@ -22,6 +22,10 @@ pub trait Seal {
         0
     }
 
+    /// Has the secrets of a copy believed soon, if this seal lacks them and can derive them. The copy's label has the `signature`
+    /// under the secret of the `last` edition.
+    fn look_for_secrets(&self, _first: u64, _last: u64, _label: &[u8], _signature: &[u8]) {}
+
     /// Says that every recorder's copy is of this edition, so that earlier secrets can be retired.
     fn note_resealed(&self, _edition: u64) {}
 

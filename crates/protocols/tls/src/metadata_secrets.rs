@@ -1,60 +1,101 @@
 //! The secrets under which controllers seal the nodes' copy of the metadata.
 //!
-//! They follow from the authority's key, so they outlive every machine of the cluster. They travel as further sections of
-//! a controller's key file, each a rank of 8 bytes, big-endian, and then the secret. A successor inherits all those of its
-//! predecessors in its own key file, and passes them on. So the newest authority suffices for every copy and every backup.
+//! They follow from the authority's key, so they outlive every machine of the cluster. The one that seals is that of the instant of the
+//! last leak. A controller's credentials yield those of all instants before they were issued. So those that have leaked lack the
+//! next secret, and any that are issued later open every copy, even if they come from a copy of the authority that knows of no leak.
+//!
+//! They travel as further sections of a controller's key file. A successor inherits all of its predecessors' in its own key file,
+//! and passes them on. So the newest authority suffices for every copy and every backup.
 
-use aws_lc_rs::hmac;
+use std::time::SystemTime;
+
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::KeyPair;
 use weir_core::Role;
 use weir_host::tls::Credentials;
 
+use crate::dated_secrets::{Subtree, derive};
 use crate::{Authority, AuthorityError, CredentialsError, Issued, Validity, certificate};
 
-const SECTION: &str = "WEIR METADATA SECRET";
-/// The low bits of a rank count revocations, and the others say when the authority was made.
-const REVOCATION_BITS: u32 = 24;
+/// It has a rank of 8 bytes, big-endian, and then a numbered secret. An authority's first also gives the root key.
+const NUMBERED: &str = "WEIR METADATA SECRET";
+/// It has several of the same, which open copies and seal none.
+const FORMER: &str = "WEIR FORMER METADATA SECRETS";
+/// It has the same for the secret of the last leak's instant.
+const DATED: &str = "WEIR DATED METADATA SECRET";
+const PAST: &str = "WEIR PAST METADATA SECRETS";
+const RANKED_BYTES: usize = 8 + 32;
+/// The low bits of a numbered secret's rank are its number, and the others say when the authority was made.
+const NUMBER_BITS: u32 = 24;
+/// Until release 0.5.0 each leak took the next numbered secret, and a copy of the authority cannot tell how many there were.
+const MOST_NUMBERED_LEAKS: u64 = 255;
+/// A dated secret's rank is its instant with this bit. The copies that it seals name it by that.
+const DATED_RANK: u64 = 1 << 63;
+
+/// When somebody who could read the store has lost that right, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Leak(pub u64);
+
+impl Leak {
+    /// It is later than the `last`, whatever the clock says.
+    pub fn now_after(last: Option<Self>) -> Self {
+        Self(microseconds_now().max(last.map_or(0, |it| it.0.saturating_add(1))))
+    }
+}
+
+#[expect(clippy::disallowed_methods, reason = "an authority never runs in the simulator")]
+fn microseconds_now() -> u64 {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+fn section(tag: &str, contents: Vec<u8>) -> String {
+    pem::encode_config(&Pem::new(tag, contents), EncodeConfig::new().set_line_ending(LineEnding::LF))
+}
+
+fn ranked(rank: u64, secret: [u8; 32]) -> Vec<u8> {
+    [&rank.to_be_bytes()[..], &secret].concat()
+}
 
 impl Authority {
-    /// Adds every secret so far to a controller's credentials. There is a new one for each `revoked` certificate that could
-    /// read the store. Those of a younger authority rank above them all.
+    /// Adds the secrets to a controller's credentials.
     pub fn add_metadata_secrets(
         &self,
         to: &mut Credentials,
-        revoked: &[Issued],
+        last_leak: Option<Leak>,
     ) -> Result<(), AuthorityError> {
-        to.key += &self.secrets_so_far(revoked)?;
+        let tree = self.tree()?;
+        to.key += &self.secrets_with(tree.before(microseconds_now()))?;
+        let dated = last_leak.and_then(|Leak(at)| Some(ranked(at | DATED_RANK, tree.secret_at(at)?)));
+        to.key.extend(dated.map(|it| section(DATED, it)));
         Ok(())
     }
 
-    /// The `predecessor` must revoke nothing more.
-    pub fn inherit_secrets(
-        &mut self,
-        predecessor: &Authority,
-        revoked: &[Issued],
-    ) -> Result<(), AuthorityError> {
-        self.key += &predecessor.secrets_so_far(revoked)?;
+    /// The `predecessor` must issue nothing more.
+    pub fn inherit_secrets(&mut self, predecessor: &Authority) -> Result<(), AuthorityError> {
+        self.key += &predecessor.secrets_with([predecessor.tree()?])?;
         Ok(())
     }
 
-    /// Its own come first.
-    fn secrets_so_far(&self, revoked: &[Issued]) -> Result<String, AuthorityError> {
-        let leaks = revoked.iter().filter(|issued| issued.could_read_store()).count();
-        let own = (0..=leaks as u64).map(|nth| self.metadata_secret(nth)).collect::<Result<Vec<_>, _>>()?;
-        let section =
-            |(rank, secret): (u64, Vec<u8>)| Pem::new(SECTION, [&rank.to_be_bytes()[..], &secret].concat());
-        let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
-        let all = own.into_iter().chain(secrets_in(&self.key));
-        Ok(all.map(|it| pem::encode_config(&section(it), config)).collect())
-    }
-
-    fn metadata_secret(&self, nth: u64) -> Result<(u64, Vec<u8>), AuthorityError> {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, KeyPair::from_pem(&self.key)?.serialized_der());
+    /// Its own come before those that it has inherited.
+    fn secrets_with(&self, past: impl IntoIterator<Item = Subtree>) -> Result<String, AuthorityError> {
+        let key = KeyPair::from_pem(&self.key)?;
         let made =
             Validity::of(&certificate::decode(&self.certificate)?).ok_or(CredentialsError::Malformed)?.from;
-        let rank = ((made.max(1) as u64) << REVOCATION_BITS) + nth;
-        Ok((rank, hmac::sign(&key, &[SECTION.as_bytes(), &rank.to_be_bytes()].concat()).as_ref().into()))
+        let numbered = |nth: u64| {
+            let rank = ((made.max(1) as u64) << NUMBER_BITS) + nth;
+            ranked(rank, derive(key.serialized_der(), &[NUMBERED.as_bytes(), &rank.to_be_bytes()].concat()))
+        };
+        let mut text = section(NUMBERED, numbered(0));
+        text += &section(FORMER, (1..=MOST_NUMBERED_LEAKS).flat_map(numbered).collect());
+        text.extend(past.into_iter().map(|it| section(PAST, it.to_bytes())));
+        for tag in [NUMBERED, FORMER, PAST] {
+            text.extend(sections_of(&self.key, tag).map(|it| section(tag, it)));
+        }
+        Ok(text)
+    }
+
+    fn tree(&self) -> Result<Subtree, AuthorityError> {
+        Ok(Subtree::whole(derive(KeyPair::from_pem(&self.key)?.serialized_der(), PAST.as_bytes())))
     }
 }
 
@@ -64,25 +105,36 @@ impl Issued {
     }
 }
 
-/// Returns each secret with its rank. Credentials from before version 10 have none, so their own key stands in, below all others.
+/// Returns the secrets that a controller brings to its cell, each with its rank.
+/// Credentials from before version 10 have none, so their own key stands in, below all others.
 pub fn metadata_secrets(credentials: &Credentials) -> Vec<(u64, Vec<u8>)> {
-    let issued = secrets_in(&credentials.key);
+    let issued =
+        Vec::from_iter([NUMBERED, DATED].into_iter().flat_map(|tag| secrets_in(&credentials.key, tag)));
     if issued.is_empty() { vec![(0, credentials.key.clone().into())] } else { issued }
+}
+
+/// Returns the further secrets under which a copy of this edition may have been sealed, each with its rank.
+pub fn earlier_metadata_secrets(credentials: &Credentials, edition: u64) -> Vec<(u64, Vec<u8>)> {
+    let past = sections_of(&credentials.key, PAST).filter_map(|it| Subtree::from_bytes(&it));
+    let dated = past.filter_map(|it| Some((edition, it.secret_at(edition ^ DATED_RANK)?.into())));
+    dated.chain(secrets_in(&credentials.key, FORMER)).collect()
 }
 
 /// Returns the secrets from which a cell's root key follows, unless an operator gives one: that of the authority which has issued
 /// a controller's credentials, and then its predecessors'. Credentials from before version 10 have none.
-///
-/// Each is its authority's first. Later ones depend on its record of revocations, which a copy of the authority may lack.
 pub fn root_secrets(credentials: &Credentials) -> Vec<Vec<u8>> {
-    let first =
-        secrets_in(&credentials.key).into_iter().filter(|(rank, _)| rank % (1 << REVOCATION_BITS) == 0);
+    let first = secrets_in(&credentials.key, NUMBERED).filter(|(rank, _)| rank % (1 << NUMBER_BITS) == 0);
     first.map(|(_, secret)| secret).collect()
 }
 
-fn secrets_in(key_file: &str) -> Vec<(u64, Vec<u8>)> {
-    let sections = pem::parse_many(key_file).unwrap_or_default();
-    let ranked =
-        sections.iter().filter(|it| it.tag() == SECTION).filter_map(|it| it.contents().split_first_chunk());
-    ranked.map(|(rank, secret)| (u64::from_be_bytes(*rank), secret.to_vec())).collect()
+fn sections_of(key_file: &str, tag: &'static str) -> impl Iterator<Item = Vec<u8>> + use<> {
+    let sections = pem::parse_many(key_file).unwrap_or_default().into_iter();
+    sections.filter(move |it| it.tag() == tag).map(Pem::into_contents)
+}
+
+fn secrets_in(key_file: &str, tag: &'static str) -> impl Iterator<Item = (u64, Vec<u8>)> + use<> {
+    let parse = |ranked: &[u8]| {
+        ranked.split_first_chunk().map(|(rank, secret)| (u64::from_be_bytes(*rank), secret.to_vec()))
+    };
+    sections_of(key_file, tag).flat_map(move |it| Vec::from_iter(it.chunks(RANKED_BYTES).filter_map(parse)))
 }

@@ -88,7 +88,8 @@ impl Command {
                 let list = AuthorityDirectory::open(&old)?.create_successor(&directory, valid_for)?;
                 output.show(&json!({ "authority": directory, "list": list }), || {
                     format!(
-                        "Made an authority in {}. Keep its key off the cluster.\nFrom now on {} is the only \
+                        "Made an authority in {}. Keep its key off the cluster, and make a safe copy of it now. Once controllers have \
+                         credentials from it, no copy of the former authority can recover their cell.\nFrom now on {} is the only \
                          revocation list that is needed.",
                         directory.display(),
                         list.display()

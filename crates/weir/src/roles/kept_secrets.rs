@@ -27,7 +27,14 @@ pub fn start(
 ) -> Result<Rc<CellSeal>> {
     let file = directory.map(|directory| directory.join(format!("kept-secrets-{cell}")));
     let mut own = file.as_deref().map(read).transpose()?.unwrap_or_default();
-    let seal = Rc::new(CellSeal::new(host.tls().is_some()));
+    let holder = host.clone();
+    let derive = move |edition| {
+        holder
+            .tls()
+            .map(|tls| weir_tls::earlier_metadata_secrets(&tls.credentials(), edition))
+            .unwrap_or_default()
+    };
+    let seal = Rc::new(CellSeal::new(host.tls().is_some(), derive));
     let (mut kept, mut failure, refreshed, host) = (own.clone(), None, seal.clone(), host.clone());
     host.clone().spawn(async move {
         loop {

@@ -26,12 +26,36 @@ pub struct CellSeal {
     resealed: Cell<Option<u64>>,
     is_to_admit_unsealed: Cell<bool>,
     refreshed: Signal,
+    derive: Box<Derive>,
+    /// The secrets that copies have been found under, and that have yet to be pooled.
+    found: RefCell<Keyring>,
 }
 
+/// Returns the secrets that a controller's credentials yield for an edition, each with its rank. Some may be of other editions.
+type Derive = dyn Fn(u64) -> Vec<(u64, Vec<u8>)>;
+
 impl CellSeal {
-    pub fn new(has_credentials: bool) -> Self {
-        let (pooled, resealed, is_to_admit_unsealed, refreshed) = Default::default();
-        Self { has_credentials, pooled, resealed, is_to_admit_unsealed, refreshed }
+    pub fn new(has_credentials: bool, derive: impl Fn(u64) -> Vec<(u64, Vec<u8>)> + 'static) -> Self {
+        let (pooled, resealed, is_to_admit_unsealed, refreshed, found) = Default::default();
+        Self {
+            has_credentials,
+            pooled,
+            resealed,
+            is_to_admit_unsealed,
+            refreshed,
+            derive: Box::new(derive),
+            found,
+        }
+    }
+
+    /// Each of the results has one secret. There can be one for each authority that the cell has had.
+    fn secrets_of(&self, edition: u64) -> impl Iterator<Item = Keyring> {
+        let alone = |(rank, material): (u64, Vec<u8>)| {
+            let mut keyring = Keyring::default();
+            keyring.add(rank, &material);
+            keyring
+        };
+        (self.derive)(edition).into_iter().map(alone).filter(move |it| it.has_edition(edition))
     }
 
     /// Pools this controller's `own` secrets with those of the others, and returns them all. Call it every second or so.
@@ -42,6 +66,8 @@ impl CellSeal {
         own: &Keyring,
     ) -> Result<Keyring, ReadError> {
         let is_to_admit_unsealed = self.is_to_admit_unsealed.take();
+        let mut own = own.clone();
+        own.take_in(&self.found.take());
         let change = |all: &mut Keyring| match self.has_credentials {
             true if self.resealed.get().is_some_and(|it| Some(it) == all.edition()) => all.retire_earlier(),
             true => all.admits_unsealed |= is_to_admit_unsealed,
@@ -80,6 +106,18 @@ impl Seal for CellSeal {
 
     fn edition(&self) -> u64 {
         self.pooled.borrow().edition().filter(|_| self.has_credentials).unwrap_or(Unsealed.edition())
+    }
+
+    /// Only the holder of a secret can sign a label, so no node can bring in one that has never been used.
+    fn look_for_secrets(&self, first: u64, last: u64, label: &[u8], signature: &[u8]) {
+        let (pooled, mut found) = (self.pooled.borrow(), self.found.borrow_mut());
+        if !pooled.verify(label, signature) {
+            let Some(signer) = self.secrets_of(last).find(|it| it.verify(label, signature)) else { return };
+            found.take_in(&signer);
+        }
+        if first != last && !pooled.has_edition(first) {
+            self.secrets_of(first).for_each(|it| found.take_in(&it));
+        }
     }
 
     fn note_resealed(&self, edition: u64) {

@@ -24,7 +24,7 @@ impl Rig {
     }
 
     fn controller(&self, secrets: &[(u64, &str)]) -> CellSeal {
-        let seal = CellSeal::new(!secrets.is_empty());
+        let seal = CellSeal::new(!secrets.is_empty(), |_| Vec::new());
         self.refresh(&seal, secrets);
         seal
     }

@@ -8,6 +8,7 @@ use weir_metastore::{Backup, Keyring};
 use weir_wire::types::Extent;
 
 use crate::support::{Cluster, credentials_in, eventually, refuse, spec, succeed};
+use crate::upgrades::start_with_last_release;
 
 fn start(settings: &str) -> Cluster {
     let cluster = Cluster::start(&spec(&format!("tls = true\n{settings}"), &[64; 3]));
@@ -97,6 +98,32 @@ fn a_revocation_replaces_the_secret_and_the_authority_alone_then_recovers_the_ce
     renew(&cluster, "c0");
     cluster.run("metadata recover");
     cluster.verify("g0", "plainly-named");
+}
+
+#[test]
+fn the_first_day_s_copy_of_the_authority_recovers_a_cell_that_this_release_or_the_last_has_revoked_keys_of() {
+    let settings = spec("tls = true", &[64; 3]);
+    for cluster in [Cluster::start(&settings), start_with_last_release(&settings)] {
+        cluster.store("disk", 2, "--copies 2");
+        let [authority, copy] = ["ca", "copy"].map(|it| home(&cluster, it));
+        succeed(std::process::Command::new("cp").arg("-a").args([&authority, &copy]));
+        for name in ["eve", "mallory"] {
+            cluster.issue("operator", name);
+            succeed(cluster.command(&format!("ca revoke operator {name} --yes --ca")).arg(&authority));
+            renew(&cluster, "c0");
+            await_only_newest_secret(&cluster, "c0");
+        }
+
+        cluster.run("down");
+        cluster.erase_stores();
+        [&authority, &home(&cluster, "c0")].into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+        fs::rename(&copy, &authority).unwrap();
+        cluster.install(crate::upgrades::THIS_RELEASE);
+        renew(&cluster, "c0");
+        cluster.ensure_running();
+        cluster.run("metadata recover");
+        cluster.verify("g0", "disk");
+    }
 }
 
 #[test]
