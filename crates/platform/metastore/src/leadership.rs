@@ -183,6 +183,11 @@ impl Leadership {
         self.0.leader_term.term_history.restoration(self.metadata_version().store)
     }
 
+    /// Whether so much waits for the store that no further work should be taken on. That keeps callers from ending the term.
+    pub fn is_congested(&self) -> bool {
+        self.0.leader_term.queue.borrow().len() > MAX_QUEUED_BYTES / 8
+    }
+
     /// Queues a change; `None` deletes the key. All that is queued between two awaits commits atomically.
     pub fn write(&self, key: &[u8], value: Option<&[u8]>) {
         let leader_term = &self.0.leader_term;

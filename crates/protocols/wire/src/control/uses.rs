@@ -1,7 +1,7 @@
 //! How a gateway tells its cell who uses each volume.
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{FencingToken, SessionId, StoreId, VolumeId};
 
 use crate::types::uses::User;
@@ -43,6 +43,8 @@ pub struct Departure {
     /// The client has said goodbye, has been evicted, or was never let in. Otherwise it may come back.
     pub is_final: bool,
     pub has_written: bool,
+    /// Its end then says nothing of its client's other connections.
+    pub was_never_let_in: Added<12, ()>,
 }
 
 /// Asks for the present name of the volume or the snapshot with this lasting identifier.

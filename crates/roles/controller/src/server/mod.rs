@@ -290,9 +290,10 @@ impl Dispatcher {
     }
 
     fn dispatch(&self, to: Asker, take: Take) {
-        let leader = self
-            .leader_for(&to)
-            .filter(|_| to.is_vital || Rc::strong_count(&self.held_calls) < MAX_CALLS_HELD);
+        let has_room = |leader: &Rc<Leader>| {
+            Rc::strong_count(&self.held_calls) < MAX_CALLS_HELD && !leader.leadership.is_congested()
+        };
+        let leader = self.leader_for(&to).filter(|leader| to.is_vital || has_room(leader));
         let Some(leader) = leader else { return to.reply(Err(NotActive)) };
         let (version, is_command) =
             (leader.look(|state| state.cluster_version()), to.roles.contains(&Role::Operator));

@@ -196,7 +196,7 @@ impl Volumes {
             // A poll's number is a fencing token too, so a connection with a lower one was there to be listed.
             let is_unknown =
                 |session, token: FencingToken| token.0 < id.0 && !silent.contains(&session) && !may_be(token);
-            sessions.give_up_clients(cx, self, volume, whom, is_unknown);
+            sessions.give_up_clients(cx, volume, whom, is_unknown);
         }
     }
 

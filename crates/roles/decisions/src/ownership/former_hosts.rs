@@ -53,7 +53,7 @@ impl Volumes {
         let Some(SessionsOfFormerHosts { gate, sessions }) = record.former_hosts.get() else { return };
         let lasting = record.writers.attachments.all().map(|it| it.id).collect();
         let whom = match record.closed.get().is_some_and(|it| it.contents == Contents::AsClosed) {
-            true => Whom::Connections(all.uses_of(id).iter().map(|it| it.user.id.fencing_token).collect()),
+            true => Whom::Connections(all.uses_of(id).map(|it| it.user.id.fencing_token).collect()),
             false => Whom::FormerHosts(*gate, FormerHosts { opened_before, lasting }),
         };
         let versions = vec![record.info.clone()];

@@ -33,7 +33,7 @@ mod succession;
 mod tenants;
 mod traffic;
 mod trash;
-mod uses;
+pub mod uses;
 mod vacating;
 mod volume_state;
 mod volumes;

@@ -25,7 +25,8 @@ use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::counters::add_reported;
 use crate::membership::{Membership, SUSPECT_AFTER};
-use crate::records::{Key, SessionRecord, UsesRecord};
+use crate::ownership::uses::Register;
+use crate::records::{Key, SessionRecord};
 
 /// A session whose lease ran out this long ago is ended even though nobody has asked.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
@@ -116,7 +117,7 @@ impl Session {
 pub struct Sessions {
     pub(super) all: BTreeMap<SessionId, Session>,
     pub(super) sightings: BTreeMap<SessionId, Sightings>,
-    pub(super) uses: BTreeMap<VolumeId, UsesRecord>,
+    pub uses: Register,
 }
 
 impl Deref for Sessions {
@@ -144,7 +145,7 @@ impl Sessions {
                 .map(|(id, record)| (id, Session::new(record, lease_of(id), now)))
                 .collect(),
             sightings: BTreeMap::new(),
-            uses: BTreeMap::new(),
+            uses: Register::default(),
         }
     }
 

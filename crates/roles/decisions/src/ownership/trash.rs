@@ -209,7 +209,7 @@ impl Volumes {
         // The volume may come back, so its owner must not just be forgotten while it could still be serving reads.
         self.demand_release(cx, sessions, id);
         self.save_volume(cx, id);
-        sessions.review_uses_of(cx, self, id);
+        sessions.review_uses_of(self, id);
         sessions.tell_owner(cx, self, id, Notification::Deleted(id));
     }
 

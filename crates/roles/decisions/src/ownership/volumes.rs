@@ -369,7 +369,7 @@ impl Volumes {
         self.forget_eviction(id);
         self.scheduled.remove(&id);
         sessions.end_sightings_of_volume(cx, id);
-        sessions.take_uses(cx, id);
+        sessions.take_uses(id);
         let Volume { record, kept, .. } = self.all.remove(&id).expect("the volume exists");
         assert!(
             !record.is_listed && kept == ExtentTotals::default(),

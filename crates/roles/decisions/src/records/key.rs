@@ -6,9 +6,9 @@ use weir_commands::mirrors::MirrorId;
 use weir_commands::moves::MoveId;
 use weir_commands::shipments::ShipmentId;
 use weir_core::compat::ClusterVersion;
-use weir_core::{CellId, ExtentId, ExtentNumber, NodeId, PieceId, SessionId, VolumeId};
+use weir_core::{CellId, ExtentId, ExtentNumber, FencingToken, NodeId, PieceId, SessionId, VolumeId};
 
-use super::RecordError;
+use super::{RecordError, UseId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Key {
@@ -37,8 +37,9 @@ pub enum Key {
     Credit(SessionId),
     /// Before version 11, a volume that may have clients under a session.
     Sighting(SessionId, VolumeId),
-    /// Who uses a volume.
+    /// Before version 12, who uses a volume.
     Uses(VolumeId),
+    Use(VolumeId, UseId),
     /// The names that a volume has lost under a client.
     HeldNames(VolumeId),
     Volume(VolumeId),
@@ -73,22 +74,19 @@ impl Key {
 
     /// Returns a version whose release knows this kind of record, as all later ones do.
     pub fn known_since(self) -> u8 {
-        if matches!(
-            self,
+        match self {
+            Key::Use(..) => 12,
             Key::Uses(_)
-                | Key::HeldNames(_)
-                | Key::VolumeKey(_)
-                | Key::Target(_)
-                | Key::Shipment(_)
-                | Key::BackupSchedule(_)
-                | Key::Remote(_)
-                | Key::Mirror(_)
-                | Key::Move(_)
-                | Key::Departure(_)
-        ) {
-            11
-        } else {
-            10
+            | Key::HeldNames(_)
+            | Key::VolumeKey(_)
+            | Key::Target(_)
+            | Key::Shipment(_)
+            | Key::BackupSchedule(_)
+            | Key::Remote(_)
+            | Key::Mirror(_)
+            | Key::Move(_)
+            | Key::Departure(_) => 11,
+            _ => 10,
         }
     }
 
@@ -120,6 +118,14 @@ impl Key {
                 Key::Sighting(SessionId(session.parse().ok()?), volume(id)?)
             }
             ("uses", id) => Key::Uses(volume(id)?),
+            ("use", ids) => {
+                let (id, place) = ids.split_once('/')?;
+                let (token, nth) = place.split_once('.')?;
+                Key::Use(
+                    volume(id)?,
+                    UseId { token: FencingToken(token.parse().ok()?), nth: nth.parse().ok()? },
+                )
+            }
             ("held", id) => Key::HeldNames(volume(id)?),
             ("key", id) => Key::VolumeKey(volume(id)?),
             ("target", number) => Key::Target(number.parse().ok()?),
@@ -172,6 +178,7 @@ impl fmt::Display for Key {
             Key::Credit(id) => write!(f, "c/{id}"),
             Key::Sighting(session, id) => write!(f, "u/{session}/{id}"),
             Key::Uses(id) => write!(f, "uses/{id}"),
+            Key::Use(id, UseId { token, nth }) => write!(f, "use/{id}/{}.{nth}", token.0),
             Key::HeldNames(id) => write!(f, "held/{id}"),
             Key::VolumeKey(id) => write!(f, "key/{id}"),
             Key::Target(number) => write!(f, "target/{number}"),

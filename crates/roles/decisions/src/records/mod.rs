@@ -41,7 +41,7 @@ pub use shipments::{
     BackupJob, BackupScheduleRecord, Closed, Contents, CopyJob, Cut, HydrationJob, Job, ShipmentRecord,
     ShippingRecords, TargetRecord,
 };
-pub use uses::{HeldNamesRecord, Use, UsesRecord};
+pub use uses::{HeldNamesRecord, SingleUseRecord, Use, UseId, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};
 use weir_commands::directory::Unsettled;
 use weir_commands::holds::{Holds, SnapshotIdentity};
@@ -452,6 +452,7 @@ pub struct Records {
     pub credits: BTreeMap<SessionId, CreditRecord>,
     pub sightings: BTreeMap<(SessionId, VolumeId), UseRecord>,
     pub uses: BTreeMap<VolumeId, UsesRecord>,
+    pub single_uses: BTreeMap<(VolumeId, UseId), SingleUseRecord>,
     pub held_names: BTreeMap<VolumeId, HeldNamesRecord>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub versions: BTreeMap<VolumeId, Version>,
@@ -491,6 +492,7 @@ impl Records {
             Key::Credit(id) => set(&mut self.credits, id, decode(key, value)?),
             Key::Sighting(session, id) => set(&mut self.sightings, (session, id), decode(key, value)?),
             Key::Uses(id) => set(&mut self.uses, id, decode(key, value)?),
+            Key::Use(volume, id) => set(&mut self.single_uses, (volume, id), decode(key, value)?),
             Key::HeldNames(id) => set(&mut self.held_names, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
             Key::Version(id) => set(&mut self.versions, id, decode(key, value)?),
@@ -531,6 +533,9 @@ impl Records {
         }
         if let Some(&id) = self.uses.keys().find(|id| !self.volumes.contains_key(id)) {
             return Err(RecordError::Dangling(Key::Uses(id)));
+        }
+        if let Some(&(volume, id)) = self.single_uses.keys().find(|(id, _)| !self.volumes.contains_key(id)) {
+            return Err(RecordError::Dangling(Key::Use(volume, id)));
         }
         for (&id, CreditRecord { credit, .. }) in &self.credits {
             let of_groups = credit.groups.iter().flat_map(|group| &group.nodes);

@@ -16,7 +16,7 @@ use weir_metastore::Backup;
 
 use super::{
     AcceptedLoss, CellRecord, Closed, Contents, Key, MAX_NUMBER, MoveRecord, RecordError, Records,
-    RosterRecord, Writers, delete, put,
+    RosterRecord, SingleUseRecord, Use, Writers, delete, put,
 };
 
 pub const SKIPPED_PIECES: u64 = 1 << 52;
@@ -88,10 +88,14 @@ pub fn restore(
     changes.extend(records.sessions.keys().map(|&session| delete(Key::Session(session))));
     changes.extend(records.leases.keys().map(|&session| delete(Key::Lease(session))));
     changes.extend(records.sightings.keys().map(|&(session, volume)| delete(Key::Sighting(session, volume))));
-    // Its attachments end, and the clients of the others may still come back.
+    for ((volume, id), SingleUseRecord { gate, one }) in records.single_uses {
+        changes.push(match one.restored() {
+            Some(one) => put(Key::Use(volume, id), &SingleUseRecord { gate, one }),
+            None => delete(Key::Use(volume, id)),
+        });
+    }
     for (id, mut record) in records.uses {
-        record.uses.retain(|it| it.user.id.attachment.is_none());
-        record.uses.iter_mut().for_each(|it| it.session = None);
+        record.uses = record.uses.into_iter().filter_map(Use::restored).collect();
         changes.push(if record.uses.is_empty() {
             delete(Key::Uses(id))
         } else {

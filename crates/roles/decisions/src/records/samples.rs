@@ -38,6 +38,7 @@ fn formats_match_their_samples() {
             credits,
             sightings,
             uses,
+            single_uses,
             held_names,
             volumes,
             versions,
@@ -67,6 +68,7 @@ fn formats_match_their_samples() {
         table(samples, "c/1", credits);
         table(samples, "u/1/1.2", sightings);
         table(samples, "uses/1.2", uses);
+        table(samples, "use/1.2/3.0", single_uses);
         table(samples, "held/1.2", held_names);
         table(samples, "target/1", targets);
         table(samples, "shipment/1", shipments);

@@ -5,7 +5,10 @@ use weir_host::bucket::Address;
 use weir_wire::types::Extent;
 use weir_wire::types::writers::AttachmentId;
 
-use super::{CreditRecord, Key, KeyRecord, Locked, RemoteRecord, TargetRecord, UsesRecord, VolumeRecord};
+use super::{
+    CreditRecord, Key, KeyRecord, Locked, RemoteRecord, SingleUseRecord, TargetRecord, UsesRecord,
+    VolumeRecord,
+};
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
@@ -41,6 +44,11 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
             record.uses.iter().find(|it| it.user.id.attachment.is_some())?;
             let tokens = record.uses.iter_mut().filter_map(|it| it.user.id.attachment.as_mut());
             tokens.for_each(|token| change_token(token, &mut change));
+            Some(compat::encode(&record))
+        }
+        Key::Use(..) => {
+            let mut record: SingleUseRecord = compat::decode(value).ok()?;
+            change_token(record.one.user.id.attachment.as_mut()?, &mut change);
             Some(compat::encode(&record))
         }
         Key::Target(_) => {

@@ -67,7 +67,7 @@ impl ControllerState {
             self.note_former_tenant(id);
             self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = tenant.clone());
             let others = Whom::OtherTenants(tenant.clone());
-            self.sessions.give_up_clients(&mut self.cx, &self.volumes, id, &others, |_, _| false);
+            self.sessions.give_up_clients(&mut self.cx, id, &others, |_, _| false);
         }
         self.cx.wake();
     }
@@ -82,7 +82,7 @@ impl ControllerState {
             self.sessions
                 .end_unreported_uses(&mut self.cx, id, |gateway| left.iter().any(|it| *it == gateway));
         }
-        self.sessions.review_uses_of(&mut self.cx, &self.volumes, id);
+        self.sessions.review_uses_of(&self.volumes, id);
         self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, Gate::ALWAYS, id, before);
     }
 

@@ -72,6 +72,7 @@ use crate::context::{Context, Effects, OWN_PAUSE, SaveTicket};
 use crate::extents::Extents;
 use crate::keys::Keys;
 use crate::membership::Membership;
+use crate::ownership::uses::Register;
 use crate::ownership::{Credits, Sessions, Tenants, Trash, Volumes};
 use crate::recording::Recording;
 use crate::records::growth::Growth;
@@ -241,7 +242,7 @@ impl ControllerState {
         state.rewrites.flushes.is_switched_on = Gate::<11>::open(state.cell.cluster_version()).is_ok();
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
         state.sessions.inherit_sightings(now, records.sightings);
-        state.sessions.inherit_uses(records.uses);
+        state.sessions.uses = Register::new(state.cell.cluster_version(), records.uses, records.single_uses);
         state.volumes.inherit_held_names(records.held_names);
         state.credits.keys().for_each(|&id| state.sessions.set_has_credit(id, true));
         state.note_memory(&state.cx.config.name.clone(), remembered);
@@ -312,6 +313,7 @@ impl ControllerState {
 
     /// Returns the effects of the steps since the last call.
     pub fn take_effects(&mut self) -> Effects {
+        self.sessions.uses.write_changes(&mut self.cx);
         self.erase_unneeded_keys();
         self.hide_new_ids();
         self.space.save_piece_ids(&mut self.cx);
@@ -321,6 +323,6 @@ impl ControllerState {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.cx.effects().changes.is_empty()
+        !self.cx.effects().changes.is_empty() || self.sessions.uses.has_changes()
     }
 }

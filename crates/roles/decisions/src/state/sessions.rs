@@ -161,7 +161,7 @@ impl ControllerState {
         if let Some((writer, volume)) = claim.writer.zip(self.volumes.get(claim.volume))
             && volume.record.writers.is_writer(writer.fencing_token)
         {
-            self.sessions.note_takeover(&mut self.cx, &self.volumes, claim.volume, writer);
+            self.sessions.note_claim(&mut self.cx, &self.volumes, claim.volume, writer);
         }
         claimed
     }

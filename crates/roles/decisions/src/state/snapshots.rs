@@ -188,9 +188,9 @@ impl ControllerState {
         for (id, &RollbackTarget { volume, snapshot }) in
             self.cell.take_volume_ids(&mut self.cx, targets.len())?.zip(targets)
         {
-            let readers = self.sessions.take_uses(&mut self.cx, volume);
+            let readers = self.sessions.take_uses(volume);
             self.replace_head(volume, id, Some(snapshot), *request);
-            readers.into_iter().for_each(|it| self.sessions.put_uses(&mut self.cx, id, it));
+            readers.into_iter().for_each(|it| self.sessions.uses.add(id, it));
         }
         self.tidy_after_deletions();
         Ok(())

@@ -71,7 +71,9 @@ impl ControllerState {
         if self.nodes.is_term_saved() {
             return self.use_notes.known.clear();
         }
-        let (true, Ok(gate)) = (self.is_validated(), Gate::open(self.cell.cluster_version())) else { return };
+        if !self.is_validated() || Gate::<11>::open(self.cell.cluster_version()).is_err() {
+            return;
+        }
         let recording = &self.nodes.recording;
         let shown = recording.members().into_iter().filter_map(|name| recording.reports.uses_at(name));
         let shown = Vec::from_iter(shown.cloned());
@@ -89,7 +91,7 @@ impl ControllerState {
                     "the metadata store may lack clients, which count as absent"
                 );
                 for volume in volumes {
-                    self.sessions.note_unknown_client(&mut self.cx, &mut self.volumes, gate, volume);
+                    self.sessions.note_unknown_client(&mut self.cx, &mut self.volumes, volume);
                 }
             }
             self.add_to_own_note(note.volumes.clone(), is_lost);

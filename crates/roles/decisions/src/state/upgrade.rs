@@ -67,6 +67,7 @@ impl ControllerState {
 
         tracing::info!(version, "switching a new version on");
         self.cell.raise_version(&mut self.cx);
+        self.sessions.uses.raise_version(&mut self.cx, self.cell.cluster_version());
         self.rewrites.flushes.is_switched_on = true;
         self.space.set_cluster_version(self.cell.version_of_slots(&self.cx));
         Ok(())

@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, Shared, select};
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{FencingToken, VolumeId};
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
@@ -43,7 +43,7 @@ pub struct UseReports {
     host: Host,
     gateway: String,
     controllers: Rc<Controllers>,
-    gate: Cell<Option<Gate<11>>>,
+    version: Cell<ClusterVersion>,
     /// The connections that were let in before version 11. They are reported once that is switched on.
     unreported: RefCell<BTreeMap<FencingToken, Arrival>>,
     /// The uses that only the store has, each with its end if the client may come back.
@@ -61,7 +61,8 @@ pub struct UseReports {
 /// What a connection's thread finds out about its client.
 #[derive(Default)]
 pub struct Conduct {
-    may_come_back: AtomicBool,
+    was_let_in: AtomicBool,
+    has_left: AtomicBool,
     has_written: AtomicBool,
 }
 
@@ -78,12 +79,12 @@ pub struct Use {
 impl Conduct {
     /// Call this when the client may have learned that it has the volume.
     pub fn note_let_in(&self) {
-        self.may_come_back.store(true, Ordering::SeqCst);
+        self.was_let_in.store(true, Ordering::SeqCst);
     }
 
     /// Call this when the client has said goodbye, or has been evicted.
     pub fn note_final(&self) {
-        self.may_come_back.store(false, Ordering::SeqCst);
+        self.has_left.store(true, Ordering::SeqCst);
     }
 
     pub fn note_write(&self) {
@@ -94,7 +95,7 @@ impl Conduct {
 impl UseReports {
     pub fn new(host: &Host, gateway: &str, controllers: Rc<Controllers>) -> Rc<Self> {
         let (
-            gate,
+            version,
             unreported,
             unsaved,
             unkept,
@@ -110,7 +111,7 @@ impl UseReports {
             host,
             gateway,
             controllers,
-            gate,
+            version,
             unreported,
             unsaved,
             unkept,
@@ -125,35 +126,31 @@ impl UseReports {
 
     /// Returns `None` until the cell is known to take reports.
     pub fn gate(&self) -> Option<Gate<11>> {
-        self.gate.get()
+        Gate::open(self.version.get()).ok()
     }
 
     /// The version falls if the store goes back. That has ended the session, and with it the clients of all reports that are left.
     pub fn note_version(self: &Rc<Self>, version: ClusterVersion) {
-        let gate = Gate::open(version).ok();
-        match (self.gate.replace(gate), gate) {
-            (None, Some(_)) => {
-                for arrival in self.unreported.take().into_values() {
-                    self.send(Event::Arrival(Arrival { is_served: true, ..arrival }, oneshot::channel().0));
-                }
+        if self.version.replace(version) > version {
+            drop((self.waiting.take(), self.unsaved.take(), self.unkept.take()));
+            self.will_repeat.set(false);
+            self.version_fell.raise();
+        }
+        if self.gate().is_some() {
+            for arrival in self.unreported.take().into_values() {
+                self.send(Event::Arrival(Arrival { is_served: true, ..arrival }, oneshot::channel().0));
             }
-            (Some(_), None) => {
-                drop((self.waiting.take(), self.unsaved.take(), self.unkept.take()));
-                self.will_repeat.set(false);
-                self.version_fell.raise();
-            }
-            _ => {}
         }
     }
 
     pub fn begin(self: &Rc<Self>, arrival: Arrival) -> Use {
         let (answer, recorded) = oneshot::channel();
-        match self.gate.get() {
+        match self.gate() {
             Some(_) => self.send(Event::Arrival(arrival.clone(), answer)),
             None => _ = self.unreported.borrow_mut().insert(arrival.user.id.fencing_token, arrival.clone()),
         }
-        let recorded = self.gate.get().map(|_| recorded.shared());
-        let kept = self.gate.get().map(|_| {
+        let recorded = self.gate().map(|_| recorded.shared());
+        let kept = self.gate().map(|_| {
             let (answer, kept) = oneshot::channel();
             self.unkept.borrow_mut().insert(arrival.user.id.fencing_token, answer);
             kept.shared()
@@ -193,7 +190,7 @@ impl UseReports {
     }
 
     fn send(self: &Rc<Self>, event: Event) {
-        let Some(gate) = self.gate.get() else { return };
+        let Some(gate) = self.gate() else { return };
         self.waiting.borrow_mut().push_back(event);
         if !self.is_sending.replace(true) {
             self.host.spawn(self.clone().send_all(gate));
@@ -215,7 +212,8 @@ impl UseReports {
             if report.arrivals.is_empty() && report.departures.is_empty() {
                 continue;
             }
-            let is_void = self.version_fell.until(|| self.gate.get().is_none());
+            let sent_at = self.version.get();
+            let is_void = self.version_fell.until(|| self.version.get() < sent_at);
             let noted = match select(pin!(self.controllers.call(&report)), pin!(is_void)).await {
                 Either::Left((noted, _)) => noted,
                 Either::Right(_) => continue,
@@ -330,18 +328,27 @@ impl Use {
 impl Drop for Use {
     fn drop(&mut self) {
         let (volume, fencing_token) = (self.arrival.volume, self.arrival.user.id.fencing_token);
-        let Conduct { may_come_back, has_written } = &*self.conduct;
-        let (is_final, has_written) =
-            (!may_come_back.load(Ordering::SeqCst), has_written.load(Ordering::SeqCst));
+        let Conduct { was_let_in, has_left, has_written } = &*self.conduct;
+        let [was_let_in, has_left, has_written] =
+            [was_let_in, has_left, has_written].map(|it| it.load(Ordering::SeqCst));
+        let was_never_let_in = match was_let_in || has_left {
+            true => Added::default(),
+            false => Added::if_switched_on(self.reports.version.get(), ()),
+        };
+        // Until version 12, the cell would take a path that was never let in for its host's goodbye.
+        let may_pass_for_goodbye =
+            self.arrival.user.access == Access::NvmePath && was_never_let_in.get().is_none();
+        let is_final = has_left || !was_let_in && !may_pass_for_goodbye;
         self.reports.unkept.borrow_mut().remove(&fencing_token);
         let unreported = self.reports.unreported.borrow_mut().remove(&fencing_token);
         match unreported {
-            Some(arrival) => self.reports.report_guest_gone(arrival, !is_final),
+            Some(arrival) => self.reports.report_guest_gone(arrival, was_let_in && !has_left),
             None => self.reports.send(Event::Departure(Departure {
                 volume,
                 fencing_token,
                 is_final,
                 has_written,
+                was_never_let_in,
             })),
         }
     }

@@ -44,7 +44,7 @@ impl Sessions {
     /// Returns for how long a command should wait before it refuses these volumes, if a client may be just leaving.
     pub fn patience_for(&self, volume: VolumeId) -> Option<Duration> {
         let has_unreported = self.unreported_uses(volume).any(|(id, _)| self.contains_key(&id));
-        let has_reported = || self.uses_of(volume).iter().any(|it| self.serves(it));
+        let has_reported = || self.uses_of(volume).any(|it| self.serves(it));
         has_unreported
             .then_some(SIGHTING_ENDS_WITHIN)
             .or_else(|| has_reported().then_some(GOODBYE_HEARD_WITHIN))
@@ -62,7 +62,7 @@ impl Sessions {
         counts: impl Fn(&Use) -> bool,
     ) -> Vec<Hindrance<'_>> {
         let is_leased = |id| self.is_leased(now, id);
-        let reported = self.uses_of(volume).iter().filter(|it| counts(it)).map(|it| Hindrance {
+        let reported = self.uses_of(volume).filter(|it| counts(it)).map(|it| Hindrance {
             gateway: &it.gateway,
             user: Some(&it.user),
             is_connected: it.session.is_some_and(is_leased),

@@ -1,6 +1,7 @@
 //! Who may write to a volume, and writes that come late.
 
 mod abandoned_requests;
+mod crowds;
 mod ended_rights;
 mod fences;
 mod goodbyes;

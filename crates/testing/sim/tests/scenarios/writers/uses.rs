@@ -7,13 +7,13 @@ use weir_commands::guarded::DetachIfUnused;
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes};
 use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway};
-use weir_sim::{Cluster, Volume};
+use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::ErrorCode;
 use weir_wire::types::writers::Whom;
 
 use super::fences::can_write;
 use super::nvme::{attach, attached, give_up_absent_hosts, patient, shut_down, unchecked};
-use crate::{MILLISECOND, SECOND, plain_client};
+use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
 pub fn detach_if_unused(cluster: &Cluster, volume: &Volume) -> Result<(), ErrorCode> {
     let (report, change) = (cluster.report_on(volume), AttachmentChange::Detach);
@@ -216,5 +216,43 @@ fn a_host_that_hangs_up_has_gone_although_its_standby_path_had_fallen_silent() {
     cluster.world.run_for(60 * SECOND);
     shut_down(&cluster, first);
     cluster.world.run_for(SECOND);
+    assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
+}
+
+/// Sends a Connect, and hangs up while the gateway waits for the cell to record it.
+fn break_off_a_connect(cluster: &Cluster, gateway: usize, nqn: &str) {
+    let (host, address) = (cluster.world.host(), Gateway(gateway).nvme_address());
+    cluster.stores[0].set_faults(|faults| faults.delay = SECOND / 5);
+    let connect = weir_nvme::host::Controller::connect(&host, &address, nqn, patient());
+    assert!(cluster.world.try_block_on(100 * MILLISECOND, connect).is_none());
+    cluster.world.run_for(5 * SECOND);
+    cluster.stores[0].set_faults(|faults| faults.delay = Default::default());
+    cluster.world.run_for(5 * SECOND);
+}
+
+#[test]
+fn a_connect_that_breaks_off_is_no_goodbye_of_a_host_that_has_lost_its_paths() {
+    for (start, gateway) in
+        [Cluster::new, Cluster::at_last_version].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let cluster = start(0, Shape { gateways: 2, ..Shape::roomy(4) });
+        let volume = replicated(&cluster, 3, 64);
+        let nqn = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive)[0].nqn();
+        let paths = [0, 1].map(|it| unchecked(&cluster, it, &nqn, patient()).unwrap());
+        assert!(can_write(&cluster, &paths[0]));
+        drop(paths);
+        cluster.world.run_for(5 * SECOND);
+
+        break_off_a_connect(&cluster, gateway, &nqn);
+        assert_eq!(detach_if_unused(&cluster, &volume), Err(ErrorCode::VolumeInUse));
+        shut_down(&cluster, unchecked(&cluster, gateway, &nqn, patient()).unwrap());
+        assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
+    }
+}
+
+#[test]
+fn a_host_whose_only_connect_has_broken_off_is_no_client() {
+    let (cluster, volume, uris) = attached(0, false);
+    break_off_a_connect(&cluster, 0, &uris[0].nqn());
     assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
 }
