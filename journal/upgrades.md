@@ -104,3 +104,9 @@ Whoever else sends it asks `LinkError::shows_lack_of`. What the call stores must
 - A rename changes no byte, but it changes the samples' text. Make the same rename there.
 - The node's label and geometry, and the envelopes of `metastore`, have numbers of their own and cannot take an `Added`. A node's flash cache may change freely, if the old pages are ignored.
 - A field in a journal frame's header must be counted in `BASE_HEADER_BYTES`.
+
+## Version 12
+
+Several fixes after 0.4.0 needed new fields and records, so the version was raised once more. The usual next step is to run only in cells of 11 or 12, and to delete all that a cell of 10 needs.
+We let this release open a cell of version 10 as well. A cluster may have run 0.4.0 without ever finishing, a backup of the metadata may have that version, and about 90 tests make their old data in such a cell.
+Its processes cannot be 0.3.x, since releases two versions apart refuse each other's frames. So a rolling upgrade from 0.3.x goes by way of version 11, and the calls and fallbacks that were only for those programs can be deleted.

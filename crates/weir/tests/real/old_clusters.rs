@@ -8,7 +8,7 @@ use weir_core::ExtentNumber;
 use weir_core::size::MIB;
 
 use crate::support::{Cluster, eventually, items, succeed};
-use crate::upgrades::{THIS_RELEASE, checksums_under, last_release, log_of};
+use crate::upgrades::{THIS_RELEASE, checksums_under, log_of, program_of_release};
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples");
 
@@ -31,10 +31,10 @@ fn unpack_folder(archive: &str, folder: &str) -> Cluster {
     cluster
 }
 
-/// Has the last release switch the cluster of 0.2.0. No gateway runs meanwhile, so all data stays as it was written.
+/// Has release 0.3.1 switch the cluster of 0.2.0. No gateway runs meanwhile, so all data stays as it was written.
 fn unpack_and_switch_to_version_10() -> Cluster {
     let cluster = unpack(9);
-    cluster.install(last_release());
+    cluster.install(Some(&program_of_release(Some("1f80aa91"))));
     cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
     finish_upgrade(&cluster);
     // A node stores the new version when it next joins, at the latest.

@@ -13,11 +13,14 @@ use crate::support::{Cluster, Load, eventually, items, refuse, spec, succeed};
 const LAST: u8 = VERSION - 1;
 pub const THIS_RELEASE: Option<&Path> = None;
 
+/// Without a commit, this is the last release.
+pub fn program_of_release(commit: Option<&str>) -> PathBuf {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
+    succeed(Command::new(script).args(commit)).trim().into()
+}
+
 pub fn last_release() -> Option<&'static Path> {
-    static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
-        succeed(&mut Command::new(script)).trim().into()
-    });
+    static BINARY: LazyLock<PathBuf> = LazyLock::new(|| program_of_release(None));
     Some(&BINARY)
 }
 
@@ -147,8 +150,6 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
     assert_eq!(cluster_version(&cluster), VERSION);
     load.finish();
     ["old", "new", "newest"].into_iter().for_each(|volume| cluster.verify("g0", volume));
-    // Its first client left just before a gateway of the last release stopped, and such a gateway reports no goodbye.
-    cluster.run("volume evict old --all");
     cluster.run("snapshot rollback old@before --yes");
     cluster.verify("g1", "old");
 

@@ -105,7 +105,7 @@ fn the_stripes_of_version_10_are_due_only_after_the_switch_and_after_repairs_but
     rig.hold_builds = true;
     rig.cell.drain_node(&format!("n{}", rig.extent(head, old).layout.pieces()[0].node.0)).unwrap();
     rig.run(1.0);
-    rig.cell.switch_on(SwitchOn { version: 11, cell: None }).unwrap();
+    rig.cell.switch_on(SwitchOn { version: weir_core::compat::VERSION, cell: None }).unwrap();
     let new = rig.write_and_commit(head, 1)[0].number;
     assert_eq!(rig.flush_order(session, 13.0), Some((new..after(new), ExtentNumber(0))));
     rig.hold_builds = false;

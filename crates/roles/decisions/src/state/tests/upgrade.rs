@@ -47,13 +47,13 @@ fn a_node_that_is_too_old_or_too_new_is_refused_with_both_numbers_and_status_say
 }
 
 #[test]
-fn a_store_or_a_backup_that_is_two_versions_behind_is_refused_with_the_step_to_take() {
+fn a_store_or_a_backup_that_is_three_versions_behind_is_refused_with_the_step_to_take() {
     let rig = Rig::new(&[64; 3]);
     let mut records = Records::default();
     rig.store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
-    records.cell.as_mut().unwrap().cluster_version = (VERSION - 2).try_into().unwrap();
+    records.cell.as_mut().unwrap().cluster_version = (VERSION - 3).try_into().unwrap();
     let why = records.check_release().unwrap_err().to_string();
-    assert!(why.contains(&format!("install a release that has version {}", VERSION - 1)), "{why}");
+    assert!(why.contains(&format!("install a release that has version {}", VERSION - 2)), "{why}");
 }
 
 #[test]

@@ -11,11 +11,12 @@ use crate::{SECOND, replicated};
 
 #[test]
 fn what_was_written_before_an_upgrade_is_finished_is_read_after_that_and_a_blackout() {
-    for cells in [1, 2] {
-        let cluster = Cluster::before_upgrade(1, Shape { cells, ..Shape::roomy(8) });
+    for (cells, behind) in [(1, 1), (2, 1), (1, 2), (2, 2)] {
+        let first_version = (VERSION - behind).try_into().unwrap();
+        let cluster = Cluster::new(1, Shape { cells, first_version, ..Shape::roomy(8) });
         let volume = replicated(&cluster, 2, 16);
         cluster.attach(&volume, 0).write(0..16);
-        assert_eq!(cluster.status().upgrade.cluster_version.get(), VERSION - 1);
+        assert_eq!(cluster.status().upgrade.cluster_version, first_version);
 
         cluster.finish_upgrade();
         cluster.black_out();
@@ -27,7 +28,7 @@ fn what_was_written_before_an_upgrade_is_finished_is_read_after_that_and_a_black
 
 #[test]
 fn a_backup_from_before_an_upgrade_was_finished_does_not_hide_that_there_is_no_going_back() {
-    let cluster = Cluster::before_upgrade(1, Shape::roomy(4));
+    let cluster = Cluster::at_last_version(1, Shape::roomy(4));
     let backup = back_up(&cluster);
     cluster.finish_upgrade();
     cluster.world.run_for(5 * SECOND);
@@ -44,8 +45,13 @@ fn a_backup_from_before_an_upgrade_was_finished_does_not_hide_that_there_is_no_g
 /// An empty store begins at this release's version, and the gateway hears of that before the nodes bring the cell's own back.
 #[test]
 fn a_gateway_that_has_seen_an_empty_store_serves_in_the_unfinished_upgrade_that_is_recovered() {
-    let cluster = Cluster::before_upgrade(1, Shape::roomy(7));
-    let volume = replicated(&cluster, 2, 16);
+    [Cluster::before_upgrade, Cluster::at_last_version]
+        .into_iter()
+        .for_each(|start| recover_behind_a_gateway(&start(1, Shape::roomy(7))));
+}
+
+fn recover_behind_a_gateway(cluster: &Cluster) {
+    let volume = replicated(cluster, 2, 16);
     cluster.attach(&volume, 0).write(0..16);
     cluster.black_out();
     cluster.stores[0].replace(Default::default());
