@@ -212,6 +212,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The guide's incremental backup built on a broken one](bugs/backup-on-a-broken-one.md)
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
 - [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
+- [A Connect that broke off counted as its host's goodbye](bugs/broken-connect-was-a-goodbye.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
 - [`10M` meant ten months](bugs/capital-m-meant-months.md)
@@ -281,8 +282,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A fill got ENOSPC seconds before it would fit](bugs/fast-fill-is-refused.md)
 - [One term's fencing tokens ran into the next term's (S8)](bugs/fencing-token-overflow.md)
 - [A recovery from a cell's first copy waited for nobody](bugs/first-copy-names-no-recorders.md)
+- [The safe copy of the authority recovered nothing after a revocation](bugs/first-copy-of-the-authority.md)
 - [A crash during a flash drain lost the last writes (L9)](bugs/flash-drain.md)
 - [An outage of ten seconds threw the journal away (L4)](bugs/flash-outage.md)
+- [A purged volume's key stayed although its clone was flattened](bugs/flattening-kept-a-purged-key.md)
 - [A flush in a busy volume dropped a lost block that could still have returned](bugs/flush-past-a-lost-slot.md)
 - [A cell of another cluster was taken for one's own (L8)](bugs/foreign-cell.md)
 - [A named process led the store of another cluster](bugs/foreign-etcd.md)
@@ -347,6 +350,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After an earlier restore, a later backup was passed over](bugs/later-backup-passed-over.md)
 - [A burst of leaves took the locations of hot blocks with it](bugs/leaves-age-excerpts.md)
 - [Confirmed quotas and caps undid each other](bugs/limits-undo-each-other.md)
+- [Any tenant could end every gateway with one request](bugs/live-volume-as-a-base.md)
 - [A long read of a healthy volume said that the data was lost (W4)](bugs/long-reads.md)
 - [Controllers deposed each other without end (H1)](bugs/long-steps.md)
 - [A large discard took down every gateway that served its volume (H2)](bugs/long-trims.md)
@@ -410,6 +414,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Under a cap, one queue starved another](bugs/queue-starves-under-cap.md)
 - [What one seed in a thousand found](bugs/rare-seeds.md)
 - [Without controllers, a reader stopped if its volume had no owner](bugs/reader-without-an-owner.md)
+- [Thousands of readers that left together deposed every leader](bugs/readers-depose-every-leader.md)
 - [Clones that were only read stopped all writes](bugs/reading-clones-stops-writes.md)
 - [Real disks and kernels do more than files did](bugs/real-disks.md)
 - [A recovery said that the metadata was whole](bugs/recovery-says-whole.md)
@@ -458,6 +463,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One node's key could delete every piece, or stop the cell until a restore (S2)](bugs/rogue-node.md)
 - [A gateway that slept through a rollback served the old volume (W3)](bugs/rollback-and-old-owner.md)
 - [A tenant's admin passed its quota by rolling back](bugs/rollback-passes-quota.md)
+- [Status settled a root key without a cell](bugs/root-key-settled-without-a-cell.md)
 - [`recover --without` before the finish barred going back](bugs/roster-before-the-finish.md)
 - [After a blackout, status asked for a node that was running to be brought back](bugs/running-node-blamed.md)
 - [A stripe stayed unreadable although its former pieces had all of it](bugs/salvage-without-targets.md)

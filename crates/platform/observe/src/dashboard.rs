@@ -78,9 +78,7 @@ impl Source {
             Cells::All(cells) => self.ask_each(cells, &GetStatus).await?,
         };
         let numbered = answers.iter().enumerate();
-        let mut status = Status::of_cells(
-            numbered.clone().filter_map(|(cell, answer)| Some((cell, answer.as_ref().ok()?))),
-        );
+        let mut status = Status::of_cells(answers.iter().map(|answer| answer.as_ref().ok()));
         let silent = numbered.filter_map(|(cell, answer)| {
             Some(
                 warning!(

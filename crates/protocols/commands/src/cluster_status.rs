@@ -6,11 +6,12 @@ use crate::moves::MovesReport;
 use crate::status::{EncryptionReport, LeftOut, RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {
-    /// Sums the statuses of the given numbered cells. The controller that it names is the first cell's.
-    pub fn of_cells<'a>(cells: impl IntoIterator<Item = (usize, &'a Status)>) -> Status {
+    /// Sums the statuses of all cells, of which a silent one has none. The controller that it names is the first cell's.
+    pub fn of_cells<'a>(all: impl IntoIterator<Item = Option<&'a Status>>) -> Status {
         let in_cell =
             |cell, warning: &Warning| warning.clone().cell(cell).reworded(|it| format!("cell {cell}: {it}"));
-        let cells = Vec::from_iter(cells);
+        let all = Vec::from_iter(all);
+        let cells = Vec::from_iter(all.iter().enumerate().filter_map(|(cell, it)| Some((cell, (*it)?))));
         let labelled = cells.iter().copied().map(|(cell, status)| Status {
             warnings: status.warnings.iter().map(|warning| in_cell(cell, warning)).collect(),
             no_bound_reason: status.no_bound_reason.as_ref().map(|why| format!("in cell {cell}, {why}")),
@@ -19,7 +20,12 @@ impl Status {
         let mut sum = labelled.reduce(Status::plus).unwrap_or_default();
         sum.warnings
             .extend(cells.iter().filter_map(|(cell, it)| Some(in_cell(*cell, &it.propose_move(&cells)?))));
-        sum
+        if cells.len() < all.len() { sum.without_claims_of_all() } else { sum }
+    }
+
+    /// A sum that lacks a cell keeps its figures, but drops whatever an operator would take for true of the whole cluster.
+    fn without_claims_of_all(self) -> Status {
+        Status { encryption: Default::default(), unsorted_bytes: Default::default(), ..self }
     }
 
     /// A volume takes no clients while it moves, so nothing moves unasked. The other cell must keep more room than this one gains.
@@ -125,6 +131,9 @@ impl EncryptionReport {
         Self {
             clear_bytes: self.clear_bytes + other.clear_bytes,
             root_keys: self.root_keys,
+            heirs_of_keys: self.heirs_of_keys.map(|own| {
+                own.into_iter().chain(other.heirs_of_keys.get().into_iter().flatten().cloned()).collect()
+            }),
             is_root_key_settled: self.is_root_key_settled && other.is_root_key_settled,
         }
     }

@@ -90,6 +90,8 @@ pub struct EncryptionReport {
     pub root_keys: Vec<RootKeyReport>,
     /// Every volume's key is under the root key that the controllers want, in the store and on the recorders.
     pub is_root_key_settled: bool,
+    /// Some of the volumes and snapshots that still have data of a purged volume, whose key therefore remains.
+    pub heirs_of_keys: Added<12, Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -96,7 +96,7 @@ impl Client {
             return Ok((answers.remove(0)?, Vec::new()));
         }
         let cells: Vec<_> = answers.into_iter().enumerate().map(CellStatus::new).collect();
-        let mut status = Status::of_cells(cells.iter().filter_map(|it| Some((it.cell, it.status.as_ref()?))));
+        let mut status = Status::of_cells(cells.iter().map(|it| it.status.as_ref()));
         let silence =
             |it: &CellStatus| Some(warning!(CellUnreachable, "{}", it.error.as_ref()?).cell(it.cell));
         status.warnings.splice(..0, cells.iter().filter_map(silence));

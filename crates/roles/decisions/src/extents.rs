@@ -218,10 +218,10 @@ impl Extents {
         self.log_within(ExtentSpan { creator: volume, from: ExtentNumber(0), until: ExtentNumber::END })
     }
 
-    /// Whether any extent at all has this creator, be it log, cold or an open output.
-    pub fn has_any_by(&self, creator: VolumeId) -> bool {
+    /// Returns any extent at all that has this creator, be it log, cold or an open output.
+    pub fn first_by(&self, creator: VolumeId) -> Option<ExtentId> {
         let first = ExtentId { volume: creator, number: ExtentNumber(0) };
-        self.all.range(first..).next().is_some_and(|(id, _)| id.volume == creator)
+        self.all.range(first..).next().map(|(&id, _)| id).filter(|id| id.volume == creator)
     }
 
     pub fn outputs(&self) -> impl Iterator<Item = (ExtentId, &Extent)> {

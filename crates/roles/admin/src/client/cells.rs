@@ -86,7 +86,7 @@ impl Client {
     /// Returns the status of the whole cluster. It fails unless every cell answers.
     pub async fn status(&self) -> Result<Status> {
         let mut cells = self.ask_all(&GetStatus).await?;
-        Ok(if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) })
+        Ok(if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().map(Some)) })
     }
 
     /// Returns why this cell would refuse its directory's calls, such as for having been started under another number

@@ -39,6 +39,8 @@ pub struct Keys {
     /// No set is empty.
     by_root: BTreeMap<KeyId, BTreeSet<VolumeId>>,
     standbys: BTreeMap<String, (Instant, RootKeyList)>,
+    /// The creators whose keys have outlived their records, after a purge or a rollback.
+    pub outliving: BTreeSet<VolumeId>,
 }
 
 /// Fails if the records have a key that these root keys cannot unwrap.
@@ -56,6 +58,7 @@ impl Keys {
             let key =
                 key.filter(|key| key.id() == *id).ok_or(RecordError::Malformed(Key::VolumeKey(volume)))?;
             keys.insert(volume, key, wrapped.root);
+            keys.outliving.extend((!records.volumes.contains_key(&volume)).then_some(volume));
         }
         let (shipping, key_of) = (&records.shipping, |id| keys.of(id));
         let targets = shipping.targets.iter().filter(|(_, it)| it.target.open(key_of).is_none());
@@ -99,6 +102,7 @@ impl Keys {
     }
 
     pub fn erase(&mut self, cx: &mut Context, creator: VolumeId) {
+        self.outliving.remove(&creator);
         if self.remove(creator).is_some() {
             cx.delete(Key::VolumeKey(creator));
         }

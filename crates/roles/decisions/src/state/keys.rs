@@ -8,6 +8,8 @@ use weir_wire::control::keys::ShowRootKeys;
 use super::ControllerState;
 use crate::keys::RootKeys;
 
+const MOST_HEIRS_NAMED: usize = 3;
+
 impl ControllerState {
     /// Every extent that the controller opens gets its key here. Nothing may be written to it before it has been saved.
     pub(super) fn key_for_new_extent(&mut self, creator: VolumeId) -> Added<9, ExtentKey> {
@@ -31,10 +33,38 @@ impl ControllerState {
     /// This ends each step, so a key goes in the same batch as the last record that needed it.
     pub(super) fn erase_unneeded_keys(&mut self) {
         for creator in self.cx.take_creators_with_deletions() {
-            if self.volumes.get(creator).is_none() && !self.extents.has_any_by(creator) {
-                self.keys.erase(&mut self.cx, creator);
+            if self.volumes.get(creator).is_some() || self.keys.of(creator).is_none() {
+                continue;
+            }
+            match self.extents.first_by(creator) {
+                Some(_) => _ = self.keys.outliving.insert(creator),
+                None => self.keys.erase(&mut self.cx, creator),
             }
         }
+    }
+
+    /// Whether a head has inherited extents that need another volume's key. Those of its own earlier heads do not count.
+    pub(super) fn keeps_anothers_key(&self, head: VolumeId) -> bool {
+        let (version, lasting_id) = (&self.versions.tree()[head], self.volumes[head].record.lasting_id());
+        let mut of_others = version.kept_spans().filter(|span| span.creator < lasting_id);
+        of_others.any(|span| {
+            self.keys.of(span.creator).is_some() && self.extents.has_births_in(version.lineage(), span)
+        })
+    }
+
+    /// Returns a few of the volumes and snapshots for whose sake the key of a purged volume remains.
+    pub(super) fn heirs_of_keys(&self) -> Vec<String> {
+        let tree = self.versions.tree();
+        let heir_of = |&creator: &VolumeId| {
+            let keeper = tree.keeper_of(self.extents.anchor_of(self.extents.first_by(creator)?))?;
+            let mut versions = tree.subtree(keeper).filter_map(|id| Some(&self.volumes.get(id)?.record));
+            let first = versions.find(|it| it.is_listed || it.purged_at.is_some() && !it.is_remains())?;
+            let volume = first.info.name.split('@').next().and_then(|name| self.volumes.find(name).ok());
+            let lasting_id =
+                volume.filter(|_| first.is_listed).map_or(first, |id| &self.volumes[id].record).lasting_id();
+            (creator < lasting_id).then(|| first.info.name.clone())
+        };
+        self.keys.outliving.iter().filter_map(heir_of).take(MOST_HEIRS_NAMED).collect()
     }
 
     pub fn note_own_root_keys(&mut self, roots: &RootKeys) {

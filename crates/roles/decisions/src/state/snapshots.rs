@@ -247,7 +247,7 @@ impl ControllerState {
         let id = self.volumes.find(name)?;
         let VolumeRecord { info, holding, .. } = &self.volumes[id].record;
         self.check_allows(id, Action::Flatten)?;
-        if info.is_flattening || self.versions.tree()[id].parent().is_none() {
+        if info.is_flattening || self.versions.tree()[id].parent().is_none() && !self.keeps_anothers_key(id) {
             return Ok(());
         }
         let (needed, copies) = (holding.inherited_bytes, info.policy.copies());
@@ -278,7 +278,7 @@ impl ControllerState {
         let id = call.volume;
         self.volumes.check_writer(&self.sessions, id, call.epoch)?;
         let info = &self.volumes[id].record.info;
-        if info.is_flattening && call.refers_from >= info.keeping.from {
+        if info.is_flattening && call.refers_from >= info.keeping.from && !self.keeps_anothers_key(id) {
             let heir = self.versions.detach(&mut self.cx, &mut self.sessions, &mut self.volumes, id);
             self.apply_policies_of(heir);
         }

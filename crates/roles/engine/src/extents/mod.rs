@@ -171,6 +171,15 @@ impl Extents {
         self.anchor_of(number) >= self.kept_from()
     }
 
+    /// Returns the lowest number from which all extents are both kept and created by this head.
+    pub fn own_from(&self) -> ExtentNumber {
+        self.lineage.spans().last().map_or(self.kept_from(), |own| own.from.max(self.kept_from()))
+    }
+
+    pub fn is_own(&self, number: ExtentNumber) -> bool {
+        self.anchor_of(number) >= self.own_from()
+    }
+
     pub fn has_other_creators(&self) -> bool {
         self.has_other_creators
     }

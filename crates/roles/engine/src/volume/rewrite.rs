@@ -1,5 +1,7 @@
 //! Flattens a head, by appending the blocks that it has inherited to its own log.
 //!
+//! That includes those that it keeps since their snapshot has gone, because they are under their creator's key.
+//!
 //! That changes no byte that a client can see, so it does not matter whether a record survives a crash. A block is appended
 //! only while its lock is held and the map still has the name that was read. Otherwise it would land on a write or a trim.
 //! Nothing records the progress, since the map itself says what is left.
@@ -21,6 +23,7 @@ use weir_wire::control::versions::FinishFlatten;
 use weir_wire::{node, warning};
 
 use weir_wire::forward::Operation;
+use weir_wire::types::Keeping;
 use weir_wire::types::usage::Hold;
 
 use super::Volume;
@@ -91,7 +94,7 @@ impl Volume {
         let (ownership, mut passes) = (&self.ownership, 0);
         while self.is_to_be_flattened() {
             self.rewrite_all_inherited().await;
-            let keeping = ownership.limits.keeping();
+            let keeping = Keeping { from: self.extents.own_from(), ..ownership.limits.keeping() };
             tracing::debug!(passes, holding = ?self.map.borrow().summary().holding(keeping), "ended a pass of flattening");
             // Only this counts the pages as having moved. And the last checkpoint's summary may be the snapshot's own.
             let is_flat = || self.map.borrow().summary().holding(keeping).inherited_bytes == 0;
@@ -168,7 +171,7 @@ impl Volume {
     }
 
     fn is_inherited(&self, at: Location) -> bool {
-        !at.is_lost() && !self.extents.keeps(at.extent())
+        !at.is_lost() && !self.extents.is_own(at.extent())
     }
 
     /// Has the next checkpoint store a page that is in memory, if it is inherited.

@@ -101,7 +101,7 @@ impl Cluster {
             it.code == weir_wire::WarningCode::RootKeyMissing && !self.shape.has_root_key
         };
         cells.iter_mut().for_each(|status| status.warnings.retain(|it| !is_as_meant(it)));
-        if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) }
+        if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().map(Some)) }
     }
 
     pub fn active_controller(&self) -> Machine {

@@ -187,7 +187,13 @@ fn encryption(report: &weir_commands::status::EncryptionReport) -> Option<String
     });
     let clear = (report.clear_bytes > 0)
         .then(|| format!("{} of older data is still in the clear.", Size(report.clear_bytes)));
-    Some(Vec::from_iter(keys.into_iter().chain(clear)).join(" ")).filter(|line| !line.is_empty())
+    let heirs = report.heirs_of_keys.get().filter(|it| !it.is_empty()).map(|names| {
+        format!(
+            "The keys of purged volumes remain for clones that have their data, such as {}.",
+            names.join(", ")
+        )
+    });
+    Some(Vec::from_iter(keys.into_iter().chain(clear).chain(heirs)).join(" ")).filter(|line| !line.is_empty())
 }
 
 #[cfg(test)]

@@ -318,3 +318,49 @@ fn all_older_data_is_encrypted_in_the_background_though_nobody_uses_it() {
         [&volume, &clone].into_iter().for_each(|it| cluster.read_back(it, 1));
     }
 }
+
+fn heirs_of_keys(cluster: &Cluster) -> Vec<String> {
+    cluster.status().encryption.get().unwrap().heirs_of_keys.get().unwrap().clone()
+}
+
+#[test]
+fn flattening_the_clones_of_a_purged_volume_erases_its_key() {
+    for (count, is_cold) in [(1, false), (1, true), (2, false), (2, true)] {
+        let encode_after = if is_cold { SECOND } else { 3600 * SECOND };
+        let cluster =
+            Cluster::new(1, Shape { keep_deleted: std::time::Duration::ZERO, encode_after, ..shape() });
+        let (template, guest) = written(&cluster, "template");
+        drop(guest);
+        cluster.world.run_for(30 * SECOND);
+        let snapshot = cluster.snapshot(&template, "first");
+        let clones =
+            Vec::from_iter((0..count).map(|nth| cluster.clone_snapshot(&snapshot, &format!("clone-{nth}"))));
+        clones.iter().for_each(|clone| cluster.attach(clone, 1).write(0..8));
+        assert!(heirs_of_keys(&cluster).is_empty());
+        cluster.delete_snapshot(&snapshot);
+        cluster.delete_volume(&template);
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(count_of_keys(&cluster), count + 1);
+
+        for clone in &clones {
+            assert!(matches!(&heirs_of_keys(&cluster)[..], [name] if name.starts_with("clone-")));
+            cluster.flatten(clone);
+        }
+        assert_eq!((count_of_keys(&cluster), heirs_of_keys(&cluster)), (count, Vec::new()));
+        clones.iter().for_each(|clone| cluster.read_back(clone, 0));
+    }
+}
+
+#[test]
+fn a_status_that_lacks_a_cell_says_nothing_of_the_cluster_s_keys() {
+    let cluster =
+        Cluster::new(1, Shape { cells: 2, checks_jobs: true, has_root_key: true, ..Shape::roomy(8) });
+    let admin = weir_admin::Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
+    let is_settled = || {
+        let status = cluster.wait("status", admin.cluster_status()).unwrap().status;
+        status.encryption.get().is_some_and(|it| it.is_root_key_settled)
+    };
+    cluster.wait_until("the root key to settle", is_settled);
+    cluster.shape.controllers_of(1).for_each(|it| cluster.process(it).crash());
+    assert!(!is_settled());
+}
