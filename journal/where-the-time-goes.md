@@ -62,3 +62,11 @@ Its share of slow reads goes with the same, at 0.96. The last nodes of a rebuild
 3. **In an overload, repair missed its bound.** Status first said 17 s, four times gave no bound at all, and the cell healed after 37.
 4. **Filling the flash took 13 to 18% of the spindles** at an eighth of the rate, which is more than guests' reads before the loss and more than repair after it.
 5. **A large node's own thread was 73 to 94% busy in a rebuild,** beside four idle cores. The controller's was nearly full in every phase with many writes.
+
+## Running it again
+
+The first run was driven by hand. `scripts/full_size` now has its steps and makes its table, and `python3 scripts/full_size --help` lists them. The fleet, the machines' shapes and the loads are those above: 97 machines with 580 cores.
+It measures the network's limit with bare TCP before the cell has data, so that `links` can be read beside every phase. The phase `peak` can be repeated at other rates, with `--label`, and with `--lose` for a machine.
+
+`scripts/full_size/rehearse` runs all steps with a quarter of the fleet, in network namespaces whose links carry 400 Mbit/s. It has been run with 7384e329, on a machine that was busy with builds, and not yet on separate machines.
+Even there it showed the second hard case. With no link lost, reading back sent 4.7 times the bytes that it delivered, and decoded twice for each read of 1 MiB. Warming the flash sent 3.4 times the bytes of its reads.
