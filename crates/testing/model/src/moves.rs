@@ -5,6 +5,7 @@
 
 use stateright::{Model, Property};
 use weir_commands::moves::{Attempt, Stage, Step};
+use weir_core::compat::Gate;
 
 pub const ONE_WRITER: &str = "at most one cell serves the volume";
 pub const ONE_KEEPER: &str = "without a restore, some cell has the whole volume under its name";
@@ -12,6 +13,7 @@ pub const NEVER_STUCK: &str = "without a restore, a volume that no cell serves h
 pub const NEVER_STALE: &str = "no copy arrives after the first cell has served again";
 pub const NEVER_BEHIND: &str =
     "the first cell serves after the other only if an operator has accepted a loss";
+pub const NEVER_DOUBTED: &str = "without a restore, no volume is put in doubt";
 const MOVES: &str = "the move ends in the other cell";
 const IS_CALLED_OFF: &str = "a whole copy is discarded";
 
@@ -24,6 +26,8 @@ pub enum Flaw {
     RestoredSourceGoesOn,
     NamesAreComparedBesideAnArrival,
     ReopensWithoutDoubt,
+    RefusalForgetsItsAttempt,
+    TakesBackAfterAnyRefusal,
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +75,8 @@ pub enum Action {
     Cancel,
     Offer,
     Copy(bool),
+    /// A whole copy is refused its last step.
+    Refuse,
     /// The first number is a directory's.
     Look(usize, usize),
     /// The step stays on its way, and may arrive again.
@@ -97,6 +103,11 @@ impl Moves {
             (own @ Stage::Whole(_), Some(Stage::Offered)) if self.has(Flaw::ArrivesWithoutDeparture) => {
                 Some(Errand::Asks(own, Step::Arrive))
             }
+            (own @ Stage::Departed(_), Some(Stage::Refused(gate, _)))
+                if self.has(Flaw::TakesBackAfterAnyRefusal) =>
+            {
+                Some(Errand::Asks(own, Step::TakeBack(gate)))
+            }
             (own, other) => Some(Errand::Asks(own, own.next(other)?)),
         };
         let now = state.cells[cell].stage;
@@ -114,12 +125,10 @@ impl Moves {
         (is_due || self.has(Flaw::StepsIgnoreTheStage) && cell.stage.is_some()).then_some(())?;
         state.has_stale_arrival |= step == Step::Arrive && state.has_served_again;
         state.has_arrived |= step == Step::Arrive;
-        cell.has_doubted |= step == Step::Reopen
-            && from.may_have_been_served_elsewhere()
-            && !self.has(Flaw::ReopensWithoutDoubt);
+        cell.has_doubted |= step.leaves_doubt_after(from) && !self.has(Flaw::ReopensWithoutDoubt);
         (cell.stage, cell.has_name) = match step {
             Step::Depart(attempt) => (Some(Stage::Departed(attempt)), cell.has_name),
-            Step::Reopen | Step::Forget => (None, cell.has_name),
+            Step::Reopen | Step::TakeBack(_) | Step::Forget => (None, cell.has_name),
             Step::Delete => (None, false),
             Step::Begin => (Some(Stage::Copying), cell.has_name),
             Step::Arrive => (Some(Stage::Arrived), true),
@@ -149,6 +158,13 @@ impl Moves {
                 state.attempts += u8::from(is_whole);
                 let whole = Stage::Whole(Attempt(state.attempts.into()));
                 state.cells[TARGET].stage = Some(if is_whole { whole } else { Stage::Failed });
+            }
+            Action::Refuse => {
+                let Stage::Whole(attempt) = target.stage? else { return None };
+                state.cells[TARGET].stage = Some(match self.has(Flaw::RefusalForgetsItsAttempt) {
+                    true => Stage::Failed,
+                    false => Stage::Refused(Gate::early(), attempt),
+                });
             }
             Action::Look(directory, cell) => {
                 state.errands[directory] = self.look(state, state.errands[directory], cell)?
@@ -204,7 +220,7 @@ impl Model for Moves {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Start, Cancel, Offer, Copy(true), Copy(false)]);
+        actions.extend([Start, Cancel, Offer, Copy(true), Copy(false), Refuse]);
         for it in 0..2 {
             actions.extend([Look(it, SOURCE), Look(it, TARGET), Deliver(it), Drop(it)]);
             actions.extend([BackUp(it), Restore(it), CompareNames(it)]);
@@ -225,6 +241,7 @@ impl Model for Moves {
             Property::always(NEVER_BEHIND, |_, it: &State| {
                 !it.has_arrived || !it.cells[SOURCE].serves() || it.cells[SOURCE].has_doubted
             }),
+            Property::always(NEVER_DOUBTED, |_, it: &State| it.restores > 0 || !it.cells[SOURCE].has_doubted),
             Property::always(ONE_KEEPER, |_, it: &State| {
                 it.restores > 0 || it.cells.iter().any(|it| it.has_name)
             }),

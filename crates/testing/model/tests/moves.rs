@@ -1,5 +1,5 @@
 use stateright::{Checker, Model};
-use weir_model::moves::{Flaw, Moves, NEVER_BEHIND, NEVER_STALE, ONE_WRITER};
+use weir_model::moves::{Flaw, Moves, NEVER_BEHIND, NEVER_DOUBTED, NEVER_STALE, ONE_WRITER};
 
 #[test]
 fn a_volume_is_never_served_by_two_cells_and_never_lost() {
@@ -19,6 +19,8 @@ fn every_planted_flaw_breaks_a_promise() {
         (RestoredSourceGoesOn, 1, NEVER_STALE),
         (NamesAreComparedBesideAnArrival, 1, ONE_WRITER),
         (ReopensWithoutDoubt, 1, NEVER_BEHIND),
+        (RefusalForgetsItsAttempt, 0, NEVER_DOUBTED),
+        (TakesBackAfterAnyRefusal, 1, NEVER_BEHIND),
     ] {
         let checked = Moves { restores, flaw: Some(flaw) }.checker().spawn_bfs().join();
         assert!(checked.discovery(broken).is_some(), "{flaw:?} does no harm");

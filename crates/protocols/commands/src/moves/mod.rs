@@ -111,6 +111,7 @@ pub struct Arrival {
 }
 
 /// Asks the cell that a volume leaves for all that the other needs to know. The directory only carries that.
+/// Once the volume has departed, the answer is what could still change until then.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetManifest {
     pub gate: Gate<11>,
@@ -124,7 +125,7 @@ pub struct TakeStep {
     pub step: Step,
     /// The stage that it follows from.
     pub from: Stage,
-    /// Only a beginning has this.
+    /// Only a beginning and an arrival have this. It is the other cell's answer to [`GetManifest`].
     pub manifest: Vec<u8>,
     /// Why a volume is opened again.
     pub reason: Option<AdminError>,

@@ -4,6 +4,7 @@
 //! A cell takes a step only from the stage that the step names, so one that is late or repeated does nothing.
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::Gate;
 
 /// The receiving cell draws this when its copy is whole. Once it has dropped that, it never has the same again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub enum Stage {
     Whole(Attempt),
     Failed,
     Arrived,
+    /// That whole copy has been refused its last step, so it has served nobody and never will.
+    Refused(Gate<12>, Attempt),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,16 +42,21 @@ pub enum Step {
     Arrive,
     Discard,
     Forget,
+
+    /// The cell that the volume leaves opens it again, and has proof that the other has not served it.
+    TakeBack(Gate<12>),
+}
+
+impl Step {
+    /// The other cell may have taken writes and then been restored, so a volume that is reopened after its departure is in doubt.
+    pub fn leaves_doubt_after(self, stage: Stage) -> bool {
+        matches!((self, stage), (Self::Reopen, Stage::Departed(_)))
+    }
 }
 
 impl Stage {
     pub fn is_leaving(self) -> bool {
         matches!(self, Self::Closing | Self::Offered | Self::Departed(_) | Self::Unsure)
-    }
-
-    /// The other cell may have taken writes and then been restored, so a volume that is reopened from this stage is in doubt.
-    pub fn may_have_been_served_elsewhere(self) -> bool {
-        matches!(self, Self::Departed(_))
     }
 
     /// `other` must have been seen after this stage. The step is this cell's own, unless it is [`Step::Begin`].
@@ -57,13 +65,14 @@ impl Stage {
         Some(match (self, other) {
             (Offered, None) => Step::Begin,
             (Offered, Some(Whole(attempt))) => Step::Depart(attempt),
-            (Offered, Some(Failed)) => Step::Reopen,
+            (Offered, Some(Failed | Refused(..))) => Step::Reopen,
             (Departed(_) | Unsure, Some(Arrived)) => Step::Delete,
             (Departed(own), Some(Whole(other))) if own == other => return None,
+            (Departed(own), Some(Refused(gate, other))) if own == other => Step::TakeBack(gate),
             (Departed(_), _) | (Unsure, None) => Step::Reopen,
             (Whole(own), Some(Departed(other))) if own == other => Step::Arrive,
             (Arrived, None) => Step::Forget,
-            (Copying | Whole(_) | Failed, None | Some(Unsure)) => Step::Discard,
+            (Copying | Whole(_) | Failed | Refused(..), None | Some(Unsure)) => Step::Discard,
             _ => return None,
         })
     }

@@ -93,7 +93,9 @@ impl Action {
             Self::Release | Self::Schedule => is_moving,
             Self::Snapshot | Self::BackUp => is_closed,
             Self::Mirror => is_closed || is_going || matches!(state, ChangingTenant | Mirrored),
-            Self::Move => Self::Mirror.is_barred_by(state) || matches!(state, Hydrating | InDoubt),
+            Self::Move => {
+                Self::Mirror.is_barred_by(state) || matches!(state, Hydrating | Flattening | InDoubt)
+            }
             Self::Reset => is_going || state == ChangingTenant,
             Self::Fill => Self::Reset.is_barred_by(state) || state == InDoubt,
             Self::Delete => state == Held,

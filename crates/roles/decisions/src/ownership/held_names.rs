@@ -39,9 +39,19 @@ impl Volumes {
         {
             let name = self[id].record.info.name.clone();
             tracing::warn!(name, "holding a name that is freed under a client");
-            let earlier = self.held_names.0.insert(name, id);
-            earlier.into_iter().chain([id]).for_each(|id| self.save_held_names(cx, gate, id));
+            self.hold_names(cx, gate, id, vec![name]);
         }
+    }
+
+    pub fn hold_names(&mut self, cx: &mut Context, gate: Gate<11>, bearer: VolumeId, names: Vec<String>) {
+        let each = names.into_iter().flat_map(|name| [self.held_names.0.insert(name, bearer), Some(bearer)]);
+        BTreeSet::from_iter(each.flatten()).into_iter().for_each(|id| self.save_held_names(cx, gate, id));
+    }
+
+    /// Releases the names of a volume's snapshots.
+    pub fn release_names_of(&mut self, cx: &mut Context, gate: Gate<11>, volume: &str) {
+        let names = HeldNames(self.held_names.barring(volume).map(|(name, id)| (name.clone(), id)).collect());
+        self.release_names(cx, &ReleaseNames { gate, names });
     }
 
     /// Returns whether any of them was held.

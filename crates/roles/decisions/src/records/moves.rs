@@ -1,10 +1,15 @@
 //! The record that each of two cells has of a volume that moves between them.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
+use weir_commands::checks::{check_names, check_tenant};
 use weir_commands::copies::Original;
 use weir_commands::holds::{Holds, SnapshotIdentity};
 use weir_commands::moves::Stage;
+use weir_commands::schedules::Plan;
 use weir_commands::shipments::ShipmentId;
+use weir_commands::snapshots::parse_snapshot_name;
 use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
 use weir_wire::types::VolumeInfo;
@@ -60,6 +65,23 @@ pub struct Manifest {
     /// About what they hold without the ancestors, and what those hold.
     pub own_bytes: u64,
     pub inherited_bytes: u64,
+}
+
+impl Manifest {
+    /// Checks the rules that do not depend on the state of a cell.
+    pub fn check(&self) -> Result<(), AdminError> {
+        let name = &self.info.name;
+        check_names(std::slice::from_ref(name))?;
+        check_tenant(self.info.tenant.as_deref())?;
+        let own_names = BTreeSet::from_iter(self.snapshots.iter().map(|it| &it.own_name));
+        own_names.iter().try_for_each(|own| parse_snapshot_name(&format!("{name}@{own}")).map(drop))?;
+        let plans = self.schedules.values().map(|it| it.plan);
+        plans.chain(self.backup_schedules.iter().map(|it| it.plan)).try_for_each(Plan::check)?;
+        match self.snapshots.last() {
+            Some(last) if last.holds.0.is_empty() && own_names.len() == self.snapshots.len() => Ok(()),
+            _ => Err(refusal!(InvalidRequest, "the description of volume '{name}' has the wrong snapshots")),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,8 +27,11 @@ impl ControllerState {
         }
     }
 
-    pub fn note_uses(&mut self, call: ReportUses) -> Vec<FencingToken> {
-        self.sessions.note_uses(&mut self.cx, &mut self.volumes, call)
+    pub fn note_uses(&mut self, mut call: ReportUses) -> Vec<FencingToken> {
+        // The other cell has been given the uses of a volume that has departed, and would not learn of another.
+        let late = call.arrivals.extract_if(.., |it| !it.is_served && self.belongs_to_departed(it.volume));
+        let late = Vec::from_iter(late.map(|it| it.user.id.fencing_token));
+        [late, self.sessions.note_uses(&mut self.cx, &mut self.volumes, call)].concat()
     }
 
     /// Returns for how long to wait before one of these volumes is refused, if a client may be just leaving it.

@@ -77,6 +77,7 @@ impl Leader {
         let Some(step) = own.stage.next(other.map(|it| it.stage)) else { return false };
         let in_other_cell = |why: AdminError| why.context(format!("cell {}", own.other_cell));
         let trouble = other.and_then(|it| it.trouble.clone()).map(in_other_cell);
+        let ask = GetManifest { gate: Gate::early(), id: own.id };
         let outcome = async {
             match step {
                 // Something has happened to the copy since it was whole.
@@ -85,7 +86,6 @@ impl Leader {
                     false => self.order(cell, &order(Step::Reopen, trouble.clone())).await,
                 },
                 Step::Begin => {
-                    let ask = GetManifest { gate: Gate::early(), id: own.id };
                     let manifest = self.reconciler(cell).call(&self.host, &ask, CELL_TIMEOUT).await??;
                     match self.order(own.other_cell, &TakeStep { manifest, ..order(step, None) }).await {
                         Err(why) if !why.class.is_worth_retrying() => {
@@ -93,6 +93,12 @@ impl Leader {
                         }
                         outcome => outcome,
                     }
+                }
+                // A cell of release 0.4.0 refuses the question. The other knows whether it may do without an answer.
+                Step::Arrive => {
+                    let answer = self.reconciler(own.other_cell).call(&self.host, &ask, CELL_TIMEOUT).await?;
+                    self.order(cell, &TakeStep { manifest: answer.unwrap_or_default(), ..order(step, None) })
+                        .await
                 }
                 // The records must show that a volume may arrive there, later that it has, and last that it has left.
                 Step::Depart(_) | Step::Delete | Step::Forget => {

@@ -117,6 +117,20 @@ impl Sessions {
         self.review_uses_of(volumes, volume);
     }
 
+    /// Takes over a client that the volume had in another cell, where its fencing token may have been one of this cell's.
+    pub fn add_absent_use(
+        &mut self,
+        cx: &mut Context,
+        volumes: &mut Volumes,
+        volume: VolumeId,
+        Use { gateway, user, .. }: Use,
+    ) {
+        let id = ConnectionId { fencing_token: volumes.issue_fencing_token(cx), attachment: None };
+        let user = User { id, ..user };
+        self.uses.add(volume, Use { gateway, session: None, user, stands_for_absent: Added::default() });
+        self.review_uses_of(volumes, volume);
+    }
+
     fn note_departure_of_client(
         &mut self,
         cx: &mut Context,

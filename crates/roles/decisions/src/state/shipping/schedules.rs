@@ -44,7 +44,10 @@ impl ControllerState {
         self.backup_schedules_of(lasting_id).next().is_some()
     }
 
-    fn backup_schedules_of(&self, lasting_id: VolumeId) -> impl Iterator<Item = &BackupScheduleRecord> {
+    pub(super) fn backup_schedules_of(
+        &self,
+        lasting_id: VolumeId,
+    ) -> impl Iterator<Item = &BackupScheduleRecord> {
         let later = self.shipping.schedules.range((lasting_id, String::new())..).map(|(_, (_, it))| it);
         later.take_while(move |it| it.volume == lasting_id)
     }

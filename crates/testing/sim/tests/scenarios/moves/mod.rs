@@ -2,6 +2,7 @@
 
 mod contents;
 mod faults;
+mod handover;
 mod soundness;
 
 use weir_core::CellId;

@@ -3,15 +3,13 @@
 //! The original is given up only for a copy that [is sound](super::super::soundness). All that could refuse the last step is
 //! checked before the copy, after it, and again just before the volume departs.
 
-use std::time::Duration;
-
 use rand::Rng;
 use weir_commands::moves::{Attempt, MoveId, Stage};
 use weir_commands::names::RenameVolume;
 use weir_commands::shipments::ShipmentId;
 use weir_commands::volumes::{ClosedFor, CreateVolumes, ReserveSpace, SetFlashClass};
 use weir_core::VolumeId;
-use weir_core::compat::{self, Added, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
@@ -19,7 +17,7 @@ use weir_wire::{AdminError, refusal};
 use super::templates::Start;
 use super::{ControllerState, MAX_MOVES};
 use crate::ownership::Action;
-use crate::records::{BackupScheduleRecord, Closed, Contents, Manifest, MoveRecord};
+use crate::records::{Closed, Contents, Manifest, MoveRecord};
 use crate::state::shipping::copies::CopyOrder;
 
 const HOLD: &str = "(move here)";
@@ -31,10 +29,8 @@ impl ControllerState {
         id: MoveId,
         manifest: &[u8],
     ) -> Result<(), AdminError> {
-        let manifest = compat::decode::<Manifest>(manifest).ok().filter(|it| !it.snapshots.is_empty());
-        let manifest = manifest
-            .ok_or_else(|| refusal!(InvalidRequest, "the description of the volume cannot be read"))?;
-        weir_commands::checks::check_names(std::slice::from_ref(&manifest.info.name))?;
+        let manifest: Manifest = self.read_description(manifest)?;
+        manifest.check()?;
         self.check_takes_volumes()?;
         self.check_is_settled()?;
         if self.shipping.moves.count(false) >= MAX_MOVES {
@@ -150,14 +146,12 @@ impl ControllerState {
 
     fn go_on_copying(&mut self, id: MoveId) -> Result<(), AdminError> {
         if let Some(shipment) = self.shipping.moves.records[&id].shipment {
-            let gone = || refusal!(Failed, "its shipment has been forgotten");
             let record = self.shipping.records.get(&shipment);
-            let Some(outcome) = record.map_or(Some(Err(gone())), |it| it.end.clone()) else { return Ok(()) };
-            let made =
-                record.and_then(|it| it.copy_job()).filter(|it| it.hold.is_some()).and_then(|it| it.made);
-            let is_template = record.and_then(|it| it.copy_job()).is_some_and(|it| it.hold.is_none());
-            self.change_move(id, |it| (it.shipment, _) = (None, it.made.extend(made)));
-            if !is_template {
+            let Some(outcome) = record.map_or(Some(Ok(())), |it| it.end.clone()) else { return Ok(()) };
+            // A template is found by its identity, and its shipment may have other moves waiting.
+            let own = record.and_then(|it| it.copy_job()).filter(|it| it.hold.is_some()).map(|it| it.made);
+            self.change_move(id, |it| (it.shipment, _) = (None, it.made.extend(own.flatten())));
+            if own.is_some() {
                 self.forget_shipment(shipment);
             }
             outcome?;
@@ -211,22 +205,25 @@ impl ControllerState {
     }
 
     /// This is the one step in which the volume changes its cell.
-    pub(super) fn arrive(&mut self, id: MoveId) -> Result<(), AdminError> {
-        let record = self.shipping.moves.records[&id].clone();
+    pub(super) fn arrive(&mut self, id: MoveId, attempt: Attempt, handover: &[u8]) -> Result<(), AdminError> {
+        let (record, handover) = (self.shipping.moves.records[&id].clone(), self.read_handover(handover)?);
         let ready = self.check_can_arrive(&record);
         let (head, last) =
             match ready.and_then(|(head, last)| Ok((self.reset_closed(head, Some(last))?, last))) {
                 Ok(ready) => ready,
                 Err(why) if why.class.is_worth_retrying() => return Err(why),
                 Err(why) => {
-                    self.change_move(id, |it| (it.stage, it.failure) = (Stage::Failed, Some(why)));
+                    let refused =
+                        Gate::open(self.cell.cluster_version()).map(|gate| Stage::Refused(gate, attempt));
+                    self.change_move(id, |it| {
+                        (it.stage, it.failure) = (refused.unwrap_or(Stage::Failed), Some(why))
+                    });
                     return Ok(());
                 }
             };
-        let Manifest {
-            info, named_by, origin, former_ids, mut schedules, backup_schedules, snapshots, ..
-        } = record.manifest()?.clone();
-        let MoveRecord { gate, volume, made, .. } = record;
+        let manifest = record.manifest()?;
+        let Manifest { info, named_by, origin, former_ids, snapshots, .. } = manifest.clone();
+        let (gate, made) = (record.gate, record.made.clone());
         self.open_volume(head);
         self.volumes.set_former_ids(&mut self.cx, head, Added::new(gate, former_ids));
         let from = self.volumes[head].record.info.name.clone();
@@ -248,21 +245,7 @@ impl ControllerState {
                 .for_each(|by| self.volumes.mark_scheduled(&mut self.cx, gate, copy, by));
         }
         self.drop_last_snapshot(last);
-
-        // Their times are by the other cell's clock.
-        let now = self.clock.read(self.cx.now);
-        self.clock.save(&mut self.cx, Duration::ZERO);
-        schedules.values_mut().for_each(|it| it.due = now);
-        self.volumes.set_schedules(&mut self.cx, gate, head, schedules);
-        for schedule in backup_schedules {
-            self.add_backup_schedule(BackupScheduleRecord {
-                volume,
-                due: now,
-                fresh_at: now,
-                last: None,
-                ..schedule
-            });
-        }
+        self.take_over(gate, (head, last), manifest, handover);
         self.hide_until_saved(made);
         self.change_move(id, |it| it.stage = Stage::Arrived);
         Ok(())
@@ -270,14 +253,8 @@ impl ControllerState {
 
     pub(super) fn discard_arrival(&mut self, id: MoveId) -> Result<(), AdminError> {
         let MoveRecord { volume, shipment, .. } = self.shipping.moves.records[&id];
-        let is_awaited = |it| {
-            self.shipping
-                .moves
-                .records
-                .iter()
-                .any(|(&other, record)| other != id && record.shipment == Some(it))
-        };
-        shipment.filter(|&it| !is_awaited(it)).into_iter().for_each(|it| self.forget_shipment(it));
+        // Another clone that waits for this template begins it again, since only this move has kept its original.
+        shipment.into_iter().for_each(|it| self.forget_shipment(it));
         if let Ok(head) = self.present_head(volume) {
             self.delete_with_snapshots(head, false)?;
         }

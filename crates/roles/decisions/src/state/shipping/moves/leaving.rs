@@ -2,7 +2,7 @@
 
 use weir_commands::holds::HoldOwner;
 use weir_commands::moves::{Attempt, CancelMove, MoveId, Stage, StartMove, suffix_of_old_copy};
-use weir_commands::snapshots::is_passing;
+use weir_commands::snapshots::{is_passing, volume_name_of};
 use weir_commands::volumes::ClosedFor;
 use weir_core::{VolumeId, compat};
 use weir_wire::{AdminError, refusal};
@@ -49,6 +49,10 @@ impl ControllerState {
         let head = self.volumes.named(name).filter(|it| it.record.is_closed_for(ClosedFor::Leaving));
         head.and_then(|it| self.move_of(it.record.lasting_id()))
             .is_some_and(|(_, it)| matches!(it.stage, Stage::Departed(_)))
+    }
+
+    pub(in crate::state) fn belongs_to_departed(&self, id: VolumeId) -> bool {
+        self.volumes.get(id).is_some_and(|it| self.has_departed(volume_name_of(&it.record.info.name)))
     }
 
     pub fn start_move(
@@ -196,11 +200,10 @@ impl ControllerState {
         let unready = || refusal!(Busy, "the volume's older snapshots have yet to get their identities");
         let ancestors = std::iter::successors(Some(carried[0]), |&it| self.versions.tree()[it].parent());
         let ancestors = ancestors.filter(|it| !all.contains(it)).filter_map(|it| {
-            let original = self.original(it).filter(|_| self.check_allows(it, Action::Lend).is_ok());
+            let is_lent = self.check_allows(it, Action::Lend).is_ok() && !self.belongs_to_departed(it);
+            let original = self.original(it).filter(|_| is_lent);
             Some((*self.volumes[it].record.identity.get()?, original))
         });
-        let backup_schedules =
-            self.shipping.schedules.values().map(|(_, it)| it).filter(|it| it.volume == record.lasting_id());
         let former_ids =
             [record.lasting_id()].into_iter().chain(record.former_ids.get().into_iter().flatten().copied());
         Ok(Manifest {
@@ -209,7 +212,7 @@ impl ControllerState {
             origin: record.origin.clone(),
             former_ids: former_ids.collect(),
             schedules: record.schedules.get().cloned().unwrap_or_default(),
-            backup_schedules: backup_schedules.cloned().collect(),
+            backup_schedules: self.backup_schedules_of(record.lasting_id()).cloned().collect(),
             ancestors: ancestors.take(MAX_ANCESTORS).collect(),
             snapshots: carried.iter().map(carry).collect::<Option<_>>().ok_or_else(unready)?,
             own_bytes: all.iter().map(|&it| self.volumes[it].record.holding.kept_bytes).sum(),
@@ -217,12 +220,13 @@ impl ControllerState {
         })
     }
 
+    /// Returns the manifest of a volume that is on offer, and the [handover](super::handover) of one that has departed.
     pub fn manifest_for_directory(&self, id: MoveId) -> Result<Vec<u8>, AdminError> {
-        let manifest = self.shipping.moves.records.get(&id).filter(|it| it.stage == Stage::Offered);
-        manifest
-            .and_then(|it| it.manifest.as_ref())
-            .map(compat::encode)
-            .ok_or_else(|| refusal!(Busy, "the move is not on offer"))
+        match self.shipping.moves.records.get(&id).map(|it| (it.stage, it)) {
+            Some((Stage::Offered, record)) => record.manifest().map(compat::encode),
+            Some((Stage::Departed(_), record)) => Ok(compat::encode(&self.handover_of(record.volume)?)),
+            _ => Err(refusal!(Busy, "the move is not on offer")),
+        }
     }
 
     /// It waits while a snapshot has a reader, or another move needs one. They are all deleted after this.
@@ -264,6 +268,7 @@ impl ControllerState {
                 "a volume has moved to another cell"
             );
             let ids = self.renamed_with(head);
+            self.forget_handed_over(gate, head);
             self.delete_with_snapshots(head, true)?;
             // An old copy that has been brought back may leave too.
             let record = self

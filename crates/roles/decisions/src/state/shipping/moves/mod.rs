@@ -4,6 +4,7 @@
 
 mod arriving;
 mod draining;
+mod handover;
 mod leaving;
 mod templates;
 
@@ -150,19 +151,21 @@ impl ControllerState {
         self.cell.outdate_volume_list(&mut self.cx)?;
         match (step, from) {
             (Step::Depart(attempt), Stage::Offered) => self.depart(id, attempt),
-            (Step::Reopen, _) if from.is_leaving() => {
+            (Step::Reopen | Step::TakeBack(_), _) if from.is_leaving() => {
                 let unexplained =
                     || refusal!(Failed, "the metadata of one of the two cells has been restored meanwhile");
-                if from.may_have_been_served_elsewhere() {
-                    let head = self.present_head(self.shipping.moves.records[&id].volume)?;
+                let head = self.present_head(self.shipping.moves.records[&id].volume);
+                if let (Ok(head), true) = (head, step.leaves_doubt_after(from)) {
                     self.volumes.put_in_doubt(&mut self.cx, head);
                 }
                 self.reopen(id, reason.unwrap_or_else(unexplained));
             }
             (Step::Delete, Stage::Departed(_) | Stage::Unsure) => self.delete_departed(id)?,
             (Step::Begin, _) => self.begin_arrival(gate, id, &manifest)?,
-            (Step::Arrive, Stage::Whole(_)) => self.arrive(id)?,
-            (Step::Discard, Stage::Copying | Stage::Whole(_) | Stage::Failed) => self.discard_arrival(id)?,
+            (Step::Arrive, Stage::Whole(attempt)) => self.arrive(id, attempt, &manifest)?,
+            (Step::Discard, Stage::Copying | Stage::Whole(_) | Stage::Failed | Stage::Refused(..)) => {
+                self.discard_arrival(id)?
+            }
             (Step::Forget, Stage::Arrived) => self.remove_move(id),
             _ => return Err(refusal!(InvalidRequest, "{step:?} does not follow from {from:?}")),
         }
