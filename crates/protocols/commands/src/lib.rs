@@ -23,6 +23,7 @@ mod samples;
 pub mod schedules;
 pub mod scope;
 pub mod seen;
+pub mod settings;
 pub mod shipments;
 pub mod snapshots;
 pub mod status;

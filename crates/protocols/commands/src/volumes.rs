@@ -10,6 +10,7 @@ use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, export_na
 
 use crate::checks::{check_names, check_size, check_tenant};
 use crate::seen::Seen;
+use crate::settings::{CloneSource, VolumeIdentity};
 
 /// Creates all of the named volumes, or none of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +89,7 @@ pub struct VolumeReport {
     /// Whether some of the data that it can refer to lacks its full redundancy.
     pub is_degraded: Added<11, bool>,
     pub flash: Added<11, OnFlash>,
+    pub cloned_from: Added<12, CloneSource>,
 }
 
 /// Why a volume takes no client but a mover.
@@ -116,6 +118,10 @@ impl ClosedFor {
 }
 
 impl VolumeReport {
+    pub fn identity(&self) -> VolumeIdentity {
+        VolumeIdentity::new(self.lasting_id(), &self.former_ids)
+    }
+
     /// Returns the name under which a client opens it without an attachment.
     pub fn export_name(&self) -> String {
         self.anchored_in.get().map_or(self.info.name.clone(), |&store| {

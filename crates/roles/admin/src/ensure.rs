@@ -168,22 +168,28 @@ impl Client {
         Box::pin(self.ensure_deleted(&Named { revisions, ..clone.named() }, false, false, false)).await
     }
 
-    /// Whether the clone has not come from the source. That one's name may have passed to something else. A clone is made in its source's
-    /// cell, and gets a higher number. A source that has only been deleted or renamed does not make a repeat fail.
+    /// Whether the clone has not come from the source. That one's name may have passed to something else. A source that has only
+    /// been deleted, renamed or moved does not make a repeat fail.
     async fn has_another_source(&self, wanted: &WantedClone, clone: &Volume) -> Result<bool> {
-        let named = Named::from(&wanted.source);
+        let (named, from) = (Named::from(&wanted.source), clone.cloned_from);
         let source = match wanted.source.contains('@') {
-            true => self.snapshot(&named, 0).await.map(|snapshot| snapshot.id),
-            false => self.volume(&named).await.map(|volume| volume.lasting_id),
+            true => {
+                let snapshot = self.snapshot(&named, 0).await;
+                snapshot.map(|it| (it.id, from.map(|from| it.identity == Some(from.snapshot.to_string()))))
+            }
+            false => {
+                let volume = self.volume(&named).await;
+                volume.map(|it| (it.lasting_id, from.map(|from| it.identity == from.volume)))
+            }
         };
         match source {
-            Ok(source) => Ok(!wanted.is_origin_of(clone)
+            Ok((_, Some(false))) => Ok(true),
+            // A clone from before version 12 has been made in its source's cell, and has got a higher number.
+            Ok((source, None)) => Ok(!wanted.is_origin_of(clone)
                 || source.cell != clone.cell
                 || source.serial > clone.lasting_id.serial),
-            Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot) => {
-                Ok(!wanted.is_origin_of(clone) && !self.was_asked_for_from(&wanted.source, clone).await?)
-            }
-            Err(why) => Err(why),
+            Err(why) if !matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot) => Err(why),
+            _ => Ok(!wanted.is_origin_of(clone) && !self.was_asked_for_from(&wanted.source, clone).await?),
         }
     }
 

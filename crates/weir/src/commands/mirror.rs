@@ -36,6 +36,9 @@ pub enum Command {
         /// What write-cold data becomes
         #[arg(long, value_name = "4+2|4+1|10+2|none", requires = "copies")]
         stripe: Option<String>,
+        /// Whether all of each is kept on flash here, only what is read most, or nothing [default: as there]
+        #[arg(long, value_name = "always|auto|never")]
+        flash: Option<weir_core::FlashClass>,
         /// Where they will live [default: the cell with the most room]
         #[arg(long, value_name = "NUMBER")]
         cell: Option<u16>,
@@ -118,7 +121,7 @@ fn rows_of(mirrors: &[MirrorReport]) -> Vec<Row> {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let (which, change) = match self {
-            Self::Create { which: Which { volumes }, from, rpo, copies, stripe, cell, wait } => {
+            Self::Create { which: Which { volumes }, from, rpo, copies, stripe, flash, cell, wait } => {
                 let policy = copies.map(|copies| policy_of(copies, stripe.as_deref())).transpose()?;
                 let (names, rpo_seconds) = (some_of(&volumes), rpo.as_secs().try_into().unwrap_or(u32::MAX));
                 let new = NewMirror {
@@ -126,6 +129,7 @@ impl Command {
                     remote: from.clone(),
                     rpo_seconds,
                     policy,
+                    flash,
                     cell: cell.map(CellId),
                 };
                 client.begin_cells_if_all_are_new().await?;

@@ -8,11 +8,12 @@ use std::str::FromStr;
 
 pub use part::{Part, Ticket, Wish};
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy, StoreId, VolumeId};
 use weir_wire::{AdminError, refusal};
 
 use crate::copies::{Original, Remote};
+use crate::settings::Settings;
 
 /// No more can be cut at one instant.
 pub const MAX_VOLUMES: usize = 64;
@@ -100,6 +101,14 @@ pub struct Described {
     pub shared: bool,
     pub compresses: bool,
     pub tenant: Option<String>,
+    pub settings: Added<12, Settings>,
+}
+
+impl Described {
+    pub fn settings(&self) -> Settings {
+        let usual = Settings::usual(self.policy, self.shared, self.tenant.clone());
+        self.settings.get().cloned().unwrap_or(Settings { compresses: self.compresses, ..usual })
+    }
 }
 
 /// What the first site needs in order to take its part in a new mirror.

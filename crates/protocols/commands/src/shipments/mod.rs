@@ -17,6 +17,7 @@ use crate::copies::{CopyWork, Remote};
 use crate::holds::SnapshotIdentity;
 use crate::mirrors::{DescribeForMirror, Description, Letter, Reply};
 use crate::schedules::Plan;
+use crate::settings::Settings;
 use crate::snapshots::parse_snapshot_name;
 
 const MAX_TARGET_NAME_BYTES: usize = 64;
@@ -104,6 +105,15 @@ pub struct Backup {
     pub policy: Policy,
     pub shared: bool,
     pub tenant: Option<String>,
+    pub settings: Added<12, Settings>,
+}
+
+impl Backup {
+    /// Returns those that its volume had.
+    pub fn settings(&self) -> Settings {
+        let usual = || Settings::usual(self.policy, self.shared, self.tenant.clone());
+        self.settings.get().cloned().unwrap_or_else(usual)
+    }
 }
 
 /// A repeat changes nothing. A target may get new credentials this way, but no other URL or key.

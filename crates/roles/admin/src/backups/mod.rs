@@ -11,6 +11,7 @@ pub use imports::Import;
 pub use schedules::{BackupSchedule, NewBackupSchedule};
 use serde::Serialize;
 pub use shipments::{Shipment, State};
+use weir_commands::settings::{Settings, VolumeIdentity};
 use weir_commands::shipments::hydration::PinBackup;
 use weir_commands::shipments::{
     self as calls, CountsOnBackup, Finding, Inquire, Order, Selection, ShipmentId, StartBackups,
@@ -18,7 +19,7 @@ use weir_commands::shipments::{
 };
 use weir_commands::volumes::{CreateVolumes, Filler};
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, Policy, VolumeId};
+use weir_core::{CellId, FlashClass, Policy, VolumeId};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::{Client, Named, RequestId, Result};
@@ -45,8 +46,9 @@ pub struct Restore {
     pub target: String,
     pub backup: String,
     pub volume: String,
-    /// By default, these two are as they were.
+    /// By default, these three are as they were.
     pub policy: Option<Policy>,
+    pub flash: Option<FlashClass>,
     pub tenant: Option<String>,
     /// By default, it is the cell with the most room.
     pub cell: Option<CellId>,
@@ -145,7 +147,8 @@ impl Client {
     ) -> Result<Vec<Shipment>> {
         self.check_may::<StartBackups>()?;
         let (cell, volumes) = self.find_together(volumes).await?;
-        let with_id = |volume| (ShipmentId(request.number("back up", (volume, target))), volume);
+        let with_id =
+            |(volume, identity)| (ShipmentId(request.number("back up", (identity, target))), volume);
         let (attempt, backups) = (self.host().random(), volumes.into_iter().map(with_id).collect());
         let call = StartBackups { gate: Gate::early(), attempt, target: target.into(), backups };
         let mut started = cell.order(&call).await?;
@@ -157,20 +160,20 @@ impl Client {
         }
     }
 
-    /// Returns the cell that has all the volumes, and their lasting identifiers, each once.
-    async fn find_together(&self, volumes: &[Named]) -> Result<(&Client, Vec<VolumeId>)> {
+    /// Returns the cell that has all the volumes, and their lasting identifiers and identities, each once.
+    async fn find_together(&self, volumes: &[Named]) -> Result<(&Client, Vec<(VolumeId, VolumeIdentity)>)> {
         let (mut first, mut ids) = (None, Vec::new());
         for volume in volumes {
             let (cell, report) = self.describe(volume).await?;
             let (one, other) = (first.get_or_insert((cell, &volume.name)).1, &volume.name);
-            if ids.first().is_some_and(|it: &VolumeId| it.cell != report.lasting_id().cell) {
+            if ids.first().is_some_and(|(it, _): &(VolumeId, _)| it.cell != report.lasting_id().cell) {
                 let why = refusal!(
                     InvalidRequest,
                     "{one} and {other} are in different cells, so they cannot be backed up at one instant: give --apart"
                 );
                 return Err(why.volumes([one, other]));
             }
-            ids.extend(Some(report.lasting_id()).filter(|id| !ids.contains(id)));
+            ids.extend(Some((report.lasting_id(), report.identity())).filter(|id| !ids.contains(id)));
         }
         first.map(|(cell, _)| (cell, ids)).ok_or_else(|| refusal!(InvalidRequest, "no volume has been named"))
     }
@@ -219,28 +222,18 @@ impl Client {
     /// The volume is there at once, but unless the restore is instant, nobody can use it until the shipment has succeeded.
     pub async fn restore_backup(&self, request: &RequestId, restore: Restore) -> Result<Shipment> {
         self.check_may::<StartShipment>()?;
-        let Restore { target, backup, volume, policy, tenant, cell, is_instant } = restore;
+        let Restore { target, backup, volume, policy, flash, tenant, cell, is_instant } = restore;
         let id = ShipmentId(
             request.number("restore", (&target, &backup, &volume, policy, &tenant, cell, is_instant)),
         );
         if let Some(begun) = self.earlier_filling(id, &volume).await? {
             return Ok(begun);
         }
-        let backup = self.any_cell().await?.find_backup(&target, &backup).await?;
-        let (policy, tenant) = (policy.unwrap_or(backup.policy), tenant.or(backup.tenant.clone()));
-        let (names, size_bytes, shared) = (vec![volume.clone()], backup.size_bytes, backup.shared);
-        let creation = CreateVolumes {
-            request: id.0,
-            names,
-            size_bytes,
-            policy,
-            shared,
-            tenant,
-            cell,
-            stays_uncompressed: Default::default(),
-            flash: Default::default(),
-            filled_by: Default::default(),
-        };
+        let any = self.any_cell().await?;
+        let (gate, backup) = (any.gate_of_version_11().await?, any.find_backup(&target, &backup).await?);
+        let settings = backup.settings().changed_to(policy, flash);
+        let settings = Settings { tenant: tenant.or(settings.tenant), ..settings };
+        let creation = settings.creation(gate, id.0, volume.clone(), backup.size_bytes, cell);
         let order = Order::Restore { backup, volume, is_instant };
         let start = async |cell: &Client| {
             let shipment = cell.start_shipment(id, &target, order).await?;

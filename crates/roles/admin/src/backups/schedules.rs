@@ -66,7 +66,8 @@ impl Client {
     /// Does the same for volumes that are then taken at one instant.
     pub async fn set_backup_schedules(&self, volumes: &[Named], new: NewBackupSchedule<'_>) -> Result<()> {
         self.check_may::<SetBackupSchedule>()?;
-        let (cell, mut others) = self.find_together(volumes).await?;
+        let (cell, others) = self.find_together(volumes).await?;
+        let mut others = Vec::from_iter(others.into_iter().map(|(id, _)| id));
         let (version, volume) = (cell.cluster_version().await?, others.remove(0));
         let company = match others.is_empty() {
             true if new.is_apart => Added::if_switched_on(version, Company::Nobody),

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use weir_commands::mirrors::{
-    ChangeMirror, CreateMirror, DescribeForMirror, Described, Description, Founding, InquireAtRemote,
-    ListMirrors, MirrorChange, MirrorId, MirrorReport, PER_PAGE, Part, check_group, check_rpo,
+    ChangeMirror, CreateMirror, DescribeForMirror, Description, Founding, InquireAtRemote, ListMirrors,
+    MirrorChange, MirrorId, MirrorReport, PER_PAGE, Part, check_group, check_rpo,
 };
 use weir_commands::volumes::{CreateVolumes, Filler};
 use weir_core::compat::Added;
@@ -22,8 +22,9 @@ pub struct NewMirror {
     pub names: Vec<String>,
     pub remote: String,
     pub rpo_seconds: u32,
-    /// By default, each standby has its volume's.
+    /// By default, each standby has these two as its volume has.
     pub policy: Option<Policy>,
+    pub flash: Option<weir_core::FlashClass>,
     /// By default, it is the cell with the most room.
     pub cell: Option<CellId>,
 }
@@ -47,7 +48,7 @@ impl Client {
     /// The standbys are there at once, and take no clients.
     pub async fn create_mirror(&self, request: &RequestId, new: NewMirror) -> Result<MirrorReport> {
         self.check_may::<CreateMirror>()?;
-        let NewMirror { names, remote, rpo_seconds, policy, cell } = new;
+        let NewMirror { names, remote, rpo_seconds, policy, flash, cell } = new;
         weir_commands::checks::check_names(&names).and(check_group(&names)).and(check_rpo(rpo_seconds))?;
         let mirror = MirrorId(request.number("mirror", (&names, &remote, rpo_seconds, policy, cell)));
         let any = self.any_cell().await?;
@@ -73,20 +74,11 @@ impl Client {
         // The cell must know of the mirror first, so that it closes each volume in the step that creates it.
         cell.order(&CreateMirror { gate, mirror, remote, rpo_seconds, names: names.clone(), founding })
             .await?;
-        for (nth, (name, Described { size_bytes, shared, compresses, tenant, policy: own, .. })) in
-            names.into_iter().zip(volumes).enumerate()
-        {
+        for (nth, (name, volume)) in names.into_iter().zip(volumes).enumerate() {
+            let settings = volume.settings().changed_to(policy, flash);
             let creation = CreateVolumes {
-                request: mirror.request_for(nth),
-                names: vec![name],
-                size_bytes,
-                policy: policy.unwrap_or(own),
-                shared,
-                tenant,
-                cell: number,
-                stays_uncompressed: if compresses { Added::default() } else { Added::new(gate, ()) },
-                flash: Added::default(),
                 filled_by: Added::if_switched_on(version, Filler::Mirror),
+                ..settings.creation(gate, mirror.request_for(nth), name, volume.size_bytes, number)
             };
             match self.order(&creation).await {
                 Err(why) if why.class.is_worth_retrying() => return Err(why.in_part()),

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use weir_commands::admin::ListClients;
 use weir_commands::pages::{ListVolumePage, Window};
+use weir_commands::settings::{CloneSource, VolumeIdentity};
 use weir_commands::volumes::{ClosedFor, Compression, VolumeReport};
 use weir_core::compat::Gate;
 use weir_core::{CellId, Policy, VolumeId};
@@ -79,6 +80,10 @@ pub struct Volume {
     pub runs_per_mib: Option<u64>,
     /// The snapshot that it was cloned from, until it is flattened.
     pub origin: Option<String>,
+    #[serde(skip)]
+    pub identity: VolumeIdentity,
+    #[serde(skip)]
+    pub cloned_from: Option<CloneSource>,
     pub inherited_bytes: u64,
     pub flattening: bool,
     /// Whether some of its blocks are still in the backup or the disk that it comes from.
@@ -146,6 +151,8 @@ impl Volume {
         let with_uri = |attachment| Attachment::new(client, &report.info.name, attachment);
         Self {
             lasting_id: report.lasting_id(),
+            identity: report.identity(),
+            cloned_from: report.cloned_from.get().copied(),
             export: report.export_name(),
             reserved_bytes: report.info.reserved_bytes.get().map_or(0, |&it| it.min(report.info.size_bytes)),
             compress: report.info.compresses(),

@@ -200,8 +200,16 @@ pub async fn restore_backup(
     Body(NewRestore { target, backup, tenant, cell, instant }): Body<NewRestore>,
 ) -> Made<Shipment> {
     let (tenant, cell) = (tenant.map(|it| it.0), cell.map(CellId));
-    let restore =
-        Restore { target: target.0, backup, volume, policy: None, tenant, cell, is_instant: instant };
+    let restore = Restore {
+        target: target.0,
+        backup,
+        volume,
+        policy: None,
+        flash: None,
+        tenant,
+        cell,
+        is_instant: instant,
+    };
     accepted(caller.run(async move |client| client.restore_backup(&RequestId(request), restore).await).await?)
 }
 

@@ -105,7 +105,8 @@ pub async fn create_mirror(
     Body(NewMirror { remote, rpo_seconds, together_with, cell }): Body<NewMirror>,
 ) -> Made<Mirror> {
     let names = [volume].into_iter().chain(together_with.into_iter().map(|it| it.0)).collect();
-    let order = Order { names, remote: remote.0, rpo_seconds, policy: None, cell: cell.map(CellId) };
+    let order =
+        Order { names, remote: remote.0, rpo_seconds, policy: None, flash: None, cell: cell.map(CellId) };
     let made = caller.run(async move |client| client.create_mirror(&RequestId(request), order).await).await?;
     Ok((StatusCode::ACCEPTED, Json(made.into())))
 }

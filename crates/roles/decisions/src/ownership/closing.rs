@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use weir_commands::settings::CloneSource;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 
@@ -17,6 +18,11 @@ impl Volumes {
 
     pub fn set_former_ids(&mut self, cx: &mut Context, id: VolumeId, ids: Added<11, Vec<VolumeId>>) {
         self.volume_mut(id).record.former_ids = ids;
+        self.save_volume(cx, id);
+    }
+
+    pub fn set_cloned_from(&mut self, cx: &mut Context, id: VolumeId, source: Added<12, CloneSource>) {
+        self.volume_mut(id).record.cloned_from = source;
         self.save_volume(cx, id);
     }
 

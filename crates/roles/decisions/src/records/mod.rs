@@ -45,6 +45,7 @@ pub use uses::{HeldNamesRecord, SingleUseRecord, Use, UseId, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};
 use weir_commands::directory::Unsettled;
 use weir_commands::holds::{Holds, SnapshotIdentity};
+use weir_commands::settings::{CloneSource, VolumeIdentity};
 use weir_commands::snapshots::volume_name_of;
 use weir_commands::tenants::Quotas;
 use weir_core::compat::{
@@ -246,6 +247,7 @@ pub struct VolumeRecord {
     pub closed: Added<11, Closed>,
     /// Its lasting identifiers in the last cells that it has left, the latest first.
     pub former_ids: Added<11, Vec<VolumeId>>,
+    pub cloned_from: Added<12, CloneSource>,
 }
 
 /// The sessions that may still serve the hypervisor or NVMe host of an attachment that has ended.
@@ -330,11 +332,16 @@ impl VolumeRecord {
             schedules: Added::default(),
             closed: Added::default(),
             former_ids: Added::default(),
+            cloned_from: Added::default(),
         }
     }
 
     pub fn lasting_id(&self) -> VolumeId {
         self.first_id.get().copied().unwrap_or(self.info.id)
+    }
+
+    pub fn volume_identity(&self) -> VolumeIdentity {
+        VolumeIdentity::new(self.lasting_id(), &self.former_ids)
     }
 
     /// Whether it only keeps the extents of a version that is gone, until those have been deleted too.

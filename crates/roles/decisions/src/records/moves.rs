@@ -8,9 +8,10 @@ use weir_commands::copies::Original;
 use weir_commands::holds::{Holds, SnapshotIdentity};
 use weir_commands::moves::Stage;
 use weir_commands::schedules::Plan;
+use weir_commands::settings::CloneSource;
 use weir_commands::shipments::ShipmentId;
 use weir_commands::snapshots::parse_snapshot_name;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, VolumeId};
 use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
@@ -55,6 +56,7 @@ pub struct Manifest {
     /// The number of the call that gave the volume its name.
     pub named_by: u64,
     pub origin: Option<String>,
+    pub cloned_from: Added<12, CloneSource>,
     pub former_ids: Vec<VolumeId>,
     pub schedules: Schedules,
     pub backup_schedules: Vec<BackupScheduleRecord>,
@@ -90,4 +92,6 @@ pub struct Carried {
     pub own_name: String,
     pub holds: Holds,
     pub scheduled_by: Option<ScheduleId>,
+    /// The place in the list of the snapshot that it comes from, if a rollback has put others between the two.
+    pub parent: Added<12, u32>,
 }

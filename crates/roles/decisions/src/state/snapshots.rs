@@ -1,7 +1,8 @@
 //! The steps of snapshots, clones and policies that delete extents, commit checkpoints or queue rewrites.
 
 use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner};
-use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget};
+use weir_commands::settings::CloneSource;
+use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget, volume_name_of};
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::ChangePolicy;
 use weir_commands::volumes::ClosedFor;
@@ -164,10 +165,20 @@ impl ControllerState {
                 named_by: Added::default(),
                 first_id: Added::default(),
                 origin: Some(origin.clone()),
+                cloned_from: self.source_for_clones(snapshot),
             });
         }
         self.space.keep_room_for_shared_trims(&self.volumes);
         Ok(())
+    }
+
+    fn source_for_clones(&self, snapshot: VolumeId) -> Added<12, CloneSource> {
+        let record = &self.volumes[snapshot].record;
+        let volume =
+            self.volumes.named(volume_name_of(&record.info.name)).map(|it| it.record.volume_identity());
+        let source =
+            volume.zip(record.identity.get()).map(|(volume, &snapshot)| CloneSource { volume, snapshot });
+        source.map(|it| Added::if_switched_on(self.cell.cluster_version(), it)).unwrap_or_default()
     }
 
     /// The volumes must have been found unused just now. Each is replaced by a head with a new identifier, so that no
@@ -222,6 +233,7 @@ impl ControllerState {
                 named_by,
                 first_id,
                 origin,
+                cloned_from: old.cloned_from,
                 attachments_revision,
                 is_in_doubt,
             });

@@ -1,5 +1,6 @@
 //! Heads that start from a snapshot: clones and rollbacks. Neither copies any data, or needs a gateway.
 
+use weir_commands::settings::CloneSource;
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::types::VolumeInfo;
@@ -22,6 +23,7 @@ pub struct Branch {
     pub first_id: Added<9, VolumeId>,
     /// The name of the snapshot that it counts as a clone of.
     pub origin: Option<String>,
+    pub cloned_from: Added<12, CloneSource>,
     /// It goes on from that of an older head, so that no late request to attach or detach fits it again.
     pub attachments_revision: u64,
     /// The snapshot may not be the one that last had its name.
@@ -35,7 +37,17 @@ impl Versions {
         sessions: &mut Sessions,
         volumes: &mut Volumes,
         extents: &Extents,
-        Branch { snapshot, info, request, named_by, first_id, origin, attachments_revision, is_in_doubt }: Branch,
+        Branch {
+            snapshot,
+            info,
+            request,
+            named_by,
+            first_id,
+            origin,
+            cloned_from,
+            attachments_revision,
+            is_in_doubt,
+        }: Branch,
     ) {
         let (id, tree) = (info.id, &mut self.tree);
         let lineage = tree[snapshot].lineage().clone();
@@ -49,7 +61,7 @@ impl Versions {
         volumes.add_volume(
             cx.now,
             sessions,
-            VolumeRecord { holding, next_extent, origin, named_by, first_id, ..record },
+            VolumeRecord { holding, next_extent, origin, cloned_from, named_by, first_id, ..record },
         );
         if is_in_doubt {
             volumes.put_in_doubt(cx, id);

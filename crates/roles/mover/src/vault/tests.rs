@@ -26,6 +26,7 @@ fn backup(nth: u8) -> Backup {
         policy: Policy::with_usual_stripe(3).unwrap(),
         shared: false,
         tenant: Some("acme".into()),
+        settings: Default::default(),
     }
 }
 

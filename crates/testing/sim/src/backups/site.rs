@@ -168,6 +168,7 @@ impl Site {
             backup: backup.into(),
             volume: volume.into(),
             policy: None,
+            flash: None,
             tenant: None,
             cell: None,
             is_instant: false,

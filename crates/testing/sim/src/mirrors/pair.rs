@@ -68,6 +68,7 @@ impl Pair {
             remote: "other".into(),
             rpo_seconds: Self::RPO.as_secs() as u32,
             policy: None,
+            flash: None,
             cell: None,
         }
     }

@@ -59,6 +59,9 @@ pub enum Command {
         /// What write-cold data becomes
         #[arg(long, value_name = "4+2|4+1|10+2|none", requires = "copies")]
         stripe: Option<String>,
+        /// Whether all of it is kept on flash, only what is read most, or nothing [default: as it was]
+        #[arg(long, value_name = "always|auto|never")]
+        flash: Option<weir_core::FlashClass>,
         /// Whose volume it is [default: as it was]
         #[arg(long, value_name = "NAME")]
         tenant: Option<String>,
@@ -130,6 +133,7 @@ impl Command {
                 volume,
                 copies,
                 stripe,
+                flash,
                 tenant,
                 cell,
                 instant,
@@ -142,6 +146,7 @@ impl Command {
                     backup,
                     volume: volume.clone(),
                     policy,
+                    flash,
                     tenant,
                     cell,
                     is_instant: instant,

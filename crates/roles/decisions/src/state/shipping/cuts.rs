@@ -8,6 +8,7 @@ use rand::Rng;
 use weir_commands::guarded::Revisions;
 use weir_commands::holds::BACKUP_HOLD;
 use weir_commands::seen::Bearer;
+use weir_commands::settings::Settings;
 use weir_commands::shipments::{Backup, Place, ShipmentReport, StartBackups};
 use weir_commands::snapshots::{CreateSnapshots, Creation, volume_name_of};
 use weir_core::VolumeId;
@@ -122,6 +123,7 @@ impl ControllerState {
             policy: head.info.policy,
             shared: head.info.shared,
             tenant: head.info.tenant.clone(),
+            settings: Settings::of(&head.info).unless_usual(self.cell.cluster_version()),
         };
         let job = BackupJob {
             volume,

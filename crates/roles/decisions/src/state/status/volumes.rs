@@ -55,6 +55,7 @@ impl ControllerState {
             info: volume.record.info.clone(),
             first_id: volume.record.first_id,
             former_ids: volume.record.former_ids.clone(),
+            cloned_from: volume.record.cloned_from,
             closed_for: volume.record.closed.map(|it| it.purpose),
             flash: Added::if_switched_on(self.cell.cluster_version(), self.on_flash(id)),
             owner: self

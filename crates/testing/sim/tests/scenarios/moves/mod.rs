@@ -3,6 +3,7 @@
 mod contents;
 mod faults;
 mod handover;
+mod identity;
 mod soundness;
 
 use weir_core::CellId;

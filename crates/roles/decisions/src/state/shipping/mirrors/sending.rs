@@ -6,6 +6,7 @@ use weir_commands::mirrors::{
     DescribeForMirror, Described, Description, Founding, Letter, MirrorId, Offer, Part, Reply, Ticket,
     check_group, check_rpo,
 };
+use weir_commands::settings::Settings;
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
@@ -40,6 +41,7 @@ impl ControllerState {
                 shared: record.info.shared,
                 compresses: record.info.stays_uncompressed.get().is_none(),
                 tenant: record.info.tenant.clone(),
+                settings: Settings::of(&record.info).unless_usual(self.cell.cluster_version()),
             })
         });
         Ok(Description {

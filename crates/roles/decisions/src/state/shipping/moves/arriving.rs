@@ -6,12 +6,12 @@
 use rand::Rng;
 use weir_commands::moves::{Attempt, MoveId, Stage};
 use weir_commands::names::RenameVolume;
+use weir_commands::settings::Settings;
 use weir_commands::shipments::ShipmentId;
-use weir_commands::volumes::{ClosedFor, CreateVolumes, ReserveSpace, SetFlashClass};
+use weir_commands::volumes::{ClosedFor, CreateVolumes, ReserveSpace};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
-use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
 use super::templates::Start;
@@ -40,17 +40,10 @@ impl ControllerState {
         self.check_can_record(manifest.snapshots.len() + 2)?;
         self.check_has_room_for(&manifest)?;
         let name = format!("arriving-{:016x}", self.cx.rng.random::<u64>());
-        let volume = self.create_like(name.clone(), &manifest.info)?;
-        let promised = self.set_flash_class(SetFlashClass {
-            gate,
-            name: name.clone(),
-            class: manifest.info.flash_class(),
-        });
-        let promised = promised.and_then(|()| match manifest.info.reserved_bytes.get() {
-            Some(&bytes) => {
-                self.reserve_space(ReserveSpace { gate: Gate::ALWAYS, name, bytes, seen: Added::default() })
-            }
-            None => Ok(()),
+        let volume =
+            self.create_with(gate, name.clone(), manifest.info.size_bytes, Settings::of(&manifest.info))?;
+        let promised = manifest.info.reserved_bytes.get().map_or(Ok(()), |&bytes| {
+            self.reserve_space(ReserveSpace { gate: Gate::ALWAYS, name, bytes, seen: Added::default() })
         });
         if let Err(why) = promised {
             return self.delete_with_snapshots(volume, false).and(Err(why));
@@ -107,23 +100,17 @@ impl ControllerState {
         }
     }
 
-    /// No directory has given the name, so it must be one that no other cell chooses.
-    pub(super) fn create_like(&mut self, name: String, like: &VolumeInfo) -> Result<VolumeId, AdminError> {
-        let &VolumeInfo { size_bytes, policy, shared, stays_uncompressed, .. } = like;
-        let (request, names) = (self.cx.rng.random(), vec![name.clone()]);
+    /// No directory has given the name, so it must be one that no other cell chooses. No tenant sees the volume.
+    pub(super) fn create_with(
+        &mut self,
+        gate: Gate<11>,
+        name: String,
+        size_bytes: u64,
+        settings: Settings,
+    ) -> Result<VolumeId, AdminError> {
+        let creation = settings.creation(gate, self.cx.rng.random(), name.clone(), size_bytes, None);
         self.cell.outdate_volume_list(&mut self.cx)?;
-        self.create_volumes(CreateVolumes {
-            request,
-            names,
-            size_bytes,
-            policy,
-            shared,
-            tenant: None,
-            cell: None,
-            stays_uncompressed,
-            flash: Default::default(),
-            filled_by: Default::default(),
-        })?;
+        self.create_volumes(CreateVolumes { tenant: None, ..creation })?;
         self.volumes.find(&name)
     }
 
@@ -165,7 +152,9 @@ impl ControllerState {
             return Ok(());
         };
         let (volume, is_last) = (record.volume, nth + 1 == manifest.snapshots.len());
-        let start = match record.made.iter().zip(&manifest.snapshots).next_back() {
+        let mut earlier = record.made.iter().zip(&manifest.snapshots);
+        let parent = next.parent.get().and_then(|&it| earlier.clone().nth(it as usize));
+        let start = match parent.or(earlier.next_back()) {
             Some((&copy, carried)) => Start::With(Some(copy), Some(carried.original.clone())),
             None => self.template_for(record.gate, &manifest.clone(), &next.original)?,
         };
@@ -222,13 +211,22 @@ impl ControllerState {
                 }
             };
         let manifest = record.manifest()?;
-        let Manifest { info, named_by, origin, former_ids, snapshots, .. } = manifest.clone();
+        let Manifest { info, named_by, origin, cloned_from, former_ids, snapshots, .. } = manifest.clone();
         let (gate, made) = (record.gate, record.made.clone());
         self.open_volume(head);
         self.volumes.set_former_ids(&mut self.cx, head, Added::new(gate, former_ids));
         let from = self.volumes[head].record.info.name.clone();
         let rename = RenameVolume { request: named_by, from, to: info.name.clone(), seen: Added::default() };
+        // A rename disowns the clones of whatever had the name before, but these are the volume's own.
+        let identity = self.volumes[head].record.volume_identity();
+        let own = self
+            .volumes
+            .iter()
+            .filter(|(_, it)| it.record.cloned_from.get().is_some_and(|it| it.volume == identity));
+        let own = Vec::from_iter(own.map(|(id, it)| (id, it.record.origin.clone())));
         self.volumes.rename(&mut self.cx, &mut self.sessions, head, &rename);
+        own.into_iter().for_each(|(id, origin)| self.volumes.set_origin(&mut self.cx, id, origin));
+        self.volumes.set_cloned_from(&mut self.cx, head, cloned_from);
         for version in made.iter().copied().chain([head]) {
             self.volumes.set_origin(&mut self.cx, version, origin.clone());
             self.volumes.revise(&mut self.cx, &mut self.sessions, version, |it| {

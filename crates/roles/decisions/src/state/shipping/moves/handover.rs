@@ -90,6 +90,7 @@ impl ControllerState {
                 due: due(it.due, it.plan.every()),
                 fresh_at: by_own_clock(it.fresh_at).unwrap_or(now),
                 last: None,
+                together: Default::default(),
                 ..it.clone()
             });
         }

@@ -4,7 +4,8 @@ use weir_commands::holds::HoldOwner;
 use weir_commands::moves::{Attempt, CancelMove, MoveId, Stage, StartMove, suffix_of_old_copy};
 use weir_commands::snapshots::{is_passing, volume_name_of};
 use weir_commands::volumes::ClosedFor;
-use weir_core::{VolumeId, compat};
+use weir_core::VolumeId;
+use weir_core::compat::{self, Added};
 use weir_wire::{AdminError, refusal};
 
 use super::{ControllerState, ENDS_REMEMBERED, MAX_MOVES};
@@ -186,7 +187,11 @@ impl ControllerState {
                 && !(bases.contains(&id) && holds_of(id).0.is_empty())
         };
         let carried = Vec::from_iter(all.iter().filter(is_carried).copied().chain([last]));
-        let carry = |&id: &VolumeId| {
+        let ancestry = |id| std::iter::successors(Some(id), |&it| self.versions.tree()[it].parent());
+        let carry = |(nth, &id): (usize, &VolumeId)| {
+            let parent =
+                ancestry(id).find_map(|it| carried[..nth].iter().rposition(|&earlier| earlier == it));
+            let parent = parent.filter(|it| it + 1 < nth).map(|it| it as u32);
             let (record, mut holds) = (&self.volumes[id].record, holds_of(id));
             holds.0.retain(|_, owner| !matches!(owner, HoldOwner::Shipment(_)));
             let own_name = record.info.name.split_once('@')?.1.into();
@@ -195,11 +200,13 @@ impl ControllerState {
                 own_name,
                 holds,
                 scheduled_by: record.scheduled_by.get().copied(),
+                parent: parent
+                    .map(|it| Added::if_switched_on(self.cell.cluster_version(), it))
+                    .unwrap_or_default(),
             })
         };
         let unready = || refusal!(Busy, "the volume's older snapshots have yet to get their identities");
-        let ancestors = std::iter::successors(Some(carried[0]), |&it| self.versions.tree()[it].parent());
-        let ancestors = ancestors.filter(|it| !all.contains(it)).filter_map(|it| {
+        let ancestors = ancestry(carried[0]).filter(|it| !all.contains(it)).filter_map(|it| {
             let is_lent = self.check_allows(it, Action::Lend).is_ok() && !self.belongs_to_departed(it);
             let original = self.original(it).filter(|_| is_lent);
             Some((*self.volumes[it].record.identity.get()?, original))
@@ -210,11 +217,12 @@ impl ControllerState {
             info: record.info.clone(),
             named_by: record.naming_request(),
             origin: record.origin.clone(),
+            cloned_from: record.cloned_from,
             former_ids: former_ids.collect(),
             schedules: record.schedules.get().cloned().unwrap_or_default(),
             backup_schedules: self.backup_schedules_of(record.lasting_id()).cloned().collect(),
             ancestors: ancestors.take(MAX_ANCESTORS).collect(),
-            snapshots: carried.iter().map(carry).collect::<Option<_>>().ok_or_else(unready)?,
+            snapshots: carried.iter().enumerate().map(carry).collect::<Option<_>>().ok_or_else(unready)?,
             own_bytes: all.iter().map(|&it| self.volumes[it].record.holding.kept_bytes).sum(),
             inherited_bytes: self.volumes[all[0]].record.holding.inherited_bytes,
         })
@@ -268,6 +276,10 @@ impl ControllerState {
                 "a volume has moved to another cell"
             );
             let ids = self.renamed_with(head);
+            // The old copy may be brought back beside the volume, and then needs an identity of its own.
+            let former_ids = self.volumes[head].record.former_ids.get().into_iter().flatten();
+            let former_ids = former_ids.chain(ids[1..].last()).copied().collect();
+            self.volumes.set_former_ids(&mut self.cx, head, Added::new(gate, former_ids));
             self.forget_handed_over(gate, head);
             self.delete_with_snapshots(head, true)?;
             // An old copy that has been brought back may leave too.

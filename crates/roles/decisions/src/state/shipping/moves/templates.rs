@@ -5,10 +5,11 @@ use std::time::Duration;
 use rand::Rng;
 use weir_commands::copies::Original;
 use weir_commands::holds::SnapshotIdentity;
+use weir_commands::settings::Settings;
 use weir_commands::shipments::ShipmentId;
 use weir_commands::volumes::ClosedFor;
-use weir_core::VolumeId;
 use weir_core::compat::Gate;
+use weir_core::{FlashClass, VolumeId};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -56,9 +57,11 @@ impl ControllerState {
             }
             let Some(original) = original else { continue };
             let name = format!("template-{}-{identity}", self.cell.id());
+            // Its clones may want different things of flash.
+            let settings = Settings { flash: FlashClass::Auto, ..Settings::of(&manifest.info) };
             let holder = match self.volumes.named(&name).map(|it| &it.record) {
                 None => self
-                    .create_like(name.clone(), &manifest.info)
+                    .create_with(gate, name.clone(), manifest.info.size_bytes, settings)
                     .inspect(|&it| self.close_empty(gate, it, ClosedFor::Template))?,
                 Some(it) if !it.is_closed_for(ClosedFor::Template) => continue,
                 Some(it) => match it.closed.get().map(|it| it.contents) {
