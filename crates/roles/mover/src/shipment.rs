@@ -14,7 +14,7 @@ use crate::remotes;
 use crate::replica::replicate;
 use crate::section::SECTION_BYTES;
 use crate::vault::{Reader, Vault, Writer};
-use crate::volume::{Export, Filling, Snapshot};
+use crate::volume::{Export, Filling, Snapshot, foreign_sections};
 
 pub async fn carry_out(mover: Rc<Mover>, pace: Rc<Pace>, progress: Rc<Progress>, work: Work) -> Result<()> {
     match work {
@@ -70,7 +70,11 @@ async fn back_up(
     export: &str,
     base: Option<Base>,
 ) -> Result<()> {
-    if let Some(sink) = Writer::begin(vault, backup, base.as_ref().map(|it| &it.backup)).await? {
+    let foreign = match &base {
+        Some(base) => foreign_sections(&mover.host, &mover.config.nbd, base).await?,
+        None => None,
+    };
+    if let Some(sink) = Writer::begin(vault, backup, base.as_ref().map(|it| &it.backup), foreign).await? {
         let base = base.as_ref().map(|it| (&*it.export, sink.inherited_sections()));
         let source =
             Snapshot::open(&mover.host, &mover.config.nbd, pace, export, backup.size_bytes, base).await?;

@@ -1,13 +1,13 @@
 //! A snapshot as a source, and an empty volume as a sink. Both are reached over NBD.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
-use weir_commands::shipments::Setback;
+use weir_commands::shipments::{Base, Setback};
 use weir_host::Host;
 use weir_nbd::{Client, ClientError, Errno};
 use weir_wire::refusal;
@@ -22,6 +22,7 @@ const BLOCKS_PER_REQUEST: u16 = 256;
 /// One export has this many bytes in flight, and this many requests.
 const BYTES_IN_FLIGHT: u32 = 16 << 20;
 const REQUESTS_IN_FLIGHT: u32 = 256;
+const COMPARED_AT_ONCE_BYTES: u64 = 256 * SECTION_BYTES;
 /// After this the shipment says that it is held up, and connects again.
 const ANSWERED_WITHIN: Duration = Duration::from_secs(60);
 
@@ -178,6 +179,24 @@ impl<'a> Snapshot<'a> {
         };
         Ok(Self { export, base, whole: 0..0 })
     }
+}
+
+/// Returns the sections in which a base differs from what it may pass on, unless it is the volume's own and passes on all.
+pub async fn foreign_sections(host: &Host, gateway: &str, base: &Base) -> Result<Option<BTreeSet<u64>>> {
+    let Some(common) = base.common.get() else { return Ok(None) };
+    let client = answer(host, Client::comparing(host, gateway, &base.export, common)).await?;
+    let (size_bytes, mut sections) = (client.size_bytes(), BTreeSet::new());
+    for start in (0..size_bytes).step_by(COMPARED_AT_ONCE_BYTES as usize) {
+        let compared = start..size_bytes.min(start + COMPARED_AT_ONCE_BYTES);
+        let changed = match answer(host, client.changed(compared.clone())).await {
+            Err(Setback::Final(_)) => vec![compared],
+            changed => changed?,
+        };
+        sections.extend(
+            changed.into_iter().flat_map(|it| it.start / SECTION_BYTES..it.end.div_ceil(SECTION_BYTES)),
+        );
+    }
+    Ok(Some(sections))
 }
 
 impl Source for Snapshot<'_> {

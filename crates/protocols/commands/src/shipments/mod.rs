@@ -485,4 +485,7 @@ pub enum BucketWork {
 pub struct Base {
     pub backup: Backup,
     pub export: String,
+    /// The base may hold data of another volume or tenant. So a section is taken from it only if all that the bucket has of
+    /// that section is as in the snapshot with this export.
+    pub common: Added<12, String>,
 }

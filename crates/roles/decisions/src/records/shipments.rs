@@ -129,8 +129,10 @@ pub struct CopyJob {
 pub struct BackupJob {
     /// Its lasting identifier.
     pub volume: VolumeId,
-    /// The name of the volume's template, or else its own. It only suggests a base, so a namesake does no harm.
+    /// The name of the volume's template, or else its own. Before version 12 a base was chosen by this.
     pub kin: String,
+    /// The snapshot that the volume has been cloned from, if any.
+    pub template: Added<12, Option<VolumeId>>,
     pub name: String,
     pub unix_seconds: u64,
     pub is_scheduled: bool,
@@ -139,6 +141,8 @@ pub struct BackupJob {
     /// A mover has been given it, so its base and its family stay as they are.
     pub is_begun: bool,
     pub base: Option<Cut>,
+    /// The base may hold data of another volume or tenant, so only what it has in common with this snapshot is taken from it.
+    pub common: Added<12, VolumeId>,
     /// It has succeeded, and its snapshot is kept for the next backup to compare with.
     pub is_base: bool,
 }

@@ -43,7 +43,7 @@ async fn write(vault: &Vault) {
     vault.prepare().await.unwrap();
     for (nth, base) in [(1, None), (2, Some(backup(1)))] {
         let backup = backup(nth);
-        let writer = Writer::begin(vault, &backup, base.as_ref()).await.unwrap().unwrap();
+        let writer = Writer::begin(vault, &backup, base.as_ref(), None).await.unwrap().unwrap();
         for (section, parcel) in changes(nth) {
             let (_, plan) = writer.plan(section, parcel.keys().copied().collect()).await.unwrap();
             writer.write(section, plan, parcel).await.unwrap();
@@ -111,7 +111,7 @@ fn a_mover_that_is_paused_for_a_year_brings_no_deleted_backup_back() {
     let [first, second] = [1, 2].map(backup);
     let delete = |it: &Backup| world.block_on(vault.delete(&it.name, Some(it.place))).unwrap();
     let found = |selection| world.block_on(vault.find(selection)).unwrap().backups;
-    let paused = world.block_on(Writer::begin(&vault, &first, None)).unwrap().unwrap();
+    let paused = world.block_on(Writer::begin(&vault, &first, None, None)).unwrap().unwrap();
     world.block_on(write(&vault));
     delete(&first);
     world.run_for(std::time::Duration::from_secs(365 * 86_400));

@@ -46,7 +46,12 @@ impl Plan {
 
 impl<'a> Writer<'a> {
     /// Goes on from any earlier try. Returns `None` if the backup's name has been taken, by itself or by its deletion.
-    pub async fn begin(vault: &'a Vault, backup: &'a Backup, base: Option<&Backup>) -> Result<Option<Self>> {
+    pub async fn begin(
+        vault: &'a Vault,
+        backup: &'a Backup,
+        base: Option<&Backup>,
+        foreign: Option<BTreeSet<u64>>,
+    ) -> Result<Option<Self>> {
         let Entry::Absent = vault.entry(&backup.name).await? else { return Ok(None) };
         let Place { family, identity } = backup.place;
         let empty =
@@ -54,7 +59,7 @@ impl<'a> Writer<'a> {
         let base = base.filter(|it| it.place.family == family);
         let pin = match base.map(async |base| (base, Reader::open(vault, base).await)) {
             Some(opening) => match opening.await {
-                (base, Ok(reader)) => inheritance(reader.table, base, backup),
+                (base, Ok(reader)) => without_foreign(inheritance(reader.table, base, backup), foreign),
                 (_, Err(Setback::Final(why))) => {
                     tracing::warn!(%why, "making a full backup, since its base cannot be used");
                     empty.clone()
@@ -154,6 +159,18 @@ impl<'a> Writer<'a> {
     }
 }
 
+/// Another's base gives only sections with one layer, since nobody has compared what a later layer covers. The others stay in the
+/// table without any layer, which says that they are to be stored afresh.
+fn without_foreign(mut table: Table, foreign: Option<BTreeSet<u64>>) -> Table {
+    let Some(foreign) = foreign else { return table };
+    for (section, layers) in &mut table.sections {
+        if layers.len() > 1 || foreign.contains(section) {
+            layers.clear();
+        }
+    }
+    table
+}
+
 /// A section that one of the two has only a part of is not inherited, or what a rollback has cut off could come back.
 fn inheritance(mut table: Table, base: &Backup, backup: &Backup) -> Table {
     if base.size_bytes != backup.size_bytes {
@@ -187,6 +204,9 @@ impl Sink for Writer<'_> {
                 section,
                 "storing a section afresh, since the bucket has lost a pack of it"
             );
+            return Ok((Blocks::ALL, Plan::AFRESH));
+        }
+        if self.table.borrow().sections.get(&section).is_some_and(Vec::is_empty) {
             return Ok((Blocks::ALL, Plan::AFRESH));
         }
         let plan = self.plan_layer(section, changed).await?;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use rand::Rng;
 use weir_commands::holds::BACKUP_HOLD;
 use weir_commands::shipments::{Place, ShipmentId};
-use weir_commands::snapshots::volume_name_of;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
@@ -20,52 +19,13 @@ impl ControllerState {
         head.map(|it| it.info.id).ok_or_else(|| refusal!(VolumeChanged, "the volume has been deleted"))
     }
 
-    fn backup_job(&self, id: ShipmentId) -> &BackupJob {
+    pub(super) fn backup_job(&self, id: ShipmentId) -> &BackupJob {
         self.shipping.records[&id].backup_job().expect("it is a backup")
     }
 
-    fn backup_job_mut(&mut self, id: ShipmentId) -> &mut BackupJob {
+    pub(super) fn backup_job_mut(&mut self, id: ShipmentId) -> &mut BackupJob {
         let Job::BackUp(job) = &mut self.shipping.record_mut(id).job else { panic!("{id} is no backup") };
         job
-    }
-
-    /// Chooses its base, unless that has been done. Returns false if a better one is on its way.
-    pub(super) fn begin_backup(&mut self, id: ShipmentId) -> bool {
-        let (job, target) = (self.backup_job(id), &self.shipping.records[&id].target);
-        if job.is_begun {
-            return true;
-        }
-        let others = self.shipping.records.values().filter(|it| it.target == *target);
-        let (mut best, mut is_kin_begun) = (None, false);
-        for (record, other) in others.filter_map(|it| Some((it, it.backup_job()?))) {
-            let (is_own, Some(cut)) = (other.volume == job.volume, &other.cut) else { continue };
-            if !is_own && other.kin != job.kin {
-                continue;
-            }
-            let is_running = other.is_begun && record.end.is_none();
-            if is_own && is_running {
-                return false;
-            }
-            is_kin_begun |= is_running;
-            // A template's own backup has the least that its clone lacks.
-            let rank = (is_own, volume_name_of(&other.name) == job.kin);
-            if other.is_base
-                && self.volumes.listed_snapshot(cut.snapshot).is_some()
-                && best.is_none_or(|(it, _)| rank > it)
-            {
-                best = Some((rank, cut));
-            }
-        }
-        if best.is_none() && is_kin_begun {
-            return false;
-        }
-        let (base, job) = (best.map(|(_, cut)| cut.clone()), self.backup_job_mut(id));
-        if let Some((base, own)) = base.as_ref().zip(job.cut.as_mut()) {
-            own.backup.place.family = base.backup.place.family;
-        }
-        (job.base, job.is_begun) = (base, true);
-        self.save_shipment(id);
-        true
     }
 
     pub(super) fn end_backup(&mut self, id: ShipmentId, began: Duration, outcome: Result<(), AdminError>) {

@@ -128,12 +128,14 @@ impl ControllerState {
         let job = BackupJob {
             volume,
             kin: volume_name_of(head.origin.as_ref().unwrap_or(&head.info.name)).into(),
+            template: Added::if_switched_on(self.cluster_version(), self.template_of(snapshot)),
             name: backup.name.clone(),
             unix_seconds,
             is_scheduled,
             cut: Some(Cut { snapshot, backup }),
             is_begun: false,
             base: None,
+            common: Added::default(),
             is_base: false,
         };
         self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, BACKUP_HOLD, true);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_commands::shipments::{
-    Assignment, Base, BucketWork, ClaimShipments, Orders, Report, Setback, ShipmentId, Work,
+    Assignment, BucketWork, ClaimShipments, Orders, Report, Setback, ShipmentId, Work,
 };
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::{Identity, Role, VolumeId};
@@ -193,9 +193,7 @@ impl ControllerState {
         let (from_bytes, target) = (record.saved_bytes, self.shipping.target(&record.target).ok()?.clone());
         let work = match record.job.clone() {
             Job::BackUp(job) => {
-                let base = job
-                    .base
-                    .and_then(|it| Some(Base { export: self.export_of(it.snapshot)?, backup: it.backup }));
+                let base = self.base_for_mover(&job);
                 let cut = job.cut?;
                 BucketWork::BackUp { export: self.export_of(cut.snapshot)?, backup: cut.backup, base }
             }

@@ -4,6 +4,7 @@
 //! do the same shipment, and a volume from one whose attachment has ended. So a new leader just gives everything out again.
 
 mod backups;
+mod bases;
 mod closed;
 mod copies;
 mod cuts;

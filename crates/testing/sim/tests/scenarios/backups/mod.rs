@@ -2,6 +2,7 @@
 
 mod cuts;
 mod damage;
+mod erasure;
 mod hydration;
 mod increments;
 mod keys;
