@@ -55,6 +55,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-verdict-on-nodes](one-verdict-on-nodes.md): only silence or a lasting lag has a node gone around, and nothing that is costly follows from a moment's doubt
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [overload](overload.md): why lateness everywhere is not taken for failure
+- [proof-in-a-bucket](proof-in-a-bucket.md): what a deletion, a backup and a reader can know of a bucket whose lists and 404s prove nothing
 - [real-peak](real-peak.md): how near `real-peak` is to passing, how it got there, and what stands in the way
 - [shipping](shipping.md): identities, holds and schedules of snapshots, and lists of their changes
 - [silent-cut](silent-cut.md): after a node was cut off, the hottest logs were sent to the smallest nodes
@@ -208,12 +209,16 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
 - [A forced attach fenced nobody, and an attach landed after its detach](bugs/attach-by-key.md)
 - [After a failover, an attachment was made without NVMe](bugs/attachment-without-nvme.md)
+- [A schedule deleted the backup that another cell was restoring](bugs/backup-deleted-under-a-restore.md)
 - [A backup from before the upgrade was believed while the copies could not be read](bugs/backup-from-before-the-upgrade.md)
 - [The guide's incremental backup built on a broken one](bugs/backup-on-a-broken-one.md)
+- [A backup that lacked packs counted as whole](bugs/backup-with-holes.md)
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
+- [`target add` labelled a bare mount point, and backups went to the mover's own disk](bugs/bare-mount-point-was-labelled.md)
 - [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
 - [A Connect that broke off counted as its host's goodbye](bugs/broken-connect-was-a-goodbye.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
+- [After a restore of the metadata, a cancellation deleted a finished backup](bugs/cancel-deleted-a-finished-backup.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
 - [`10M` meant ten months](bugs/capital-m-meant-months.md)
 - [Under a low cap, NVMe commands were sent back for ever](bugs/capped-commands-never-end.md)
@@ -250,6 +255,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
 - [With one silent name server, nothing could make a new connection (H8)](bugs/dead-name-server.md)
 - [A deleted volume went on taking writes](bugs/deleted-volume-served-on.md)
+- [Deleting one backup destroyed another, after one failed `stat`, one 404 or a list that lagged](bugs/deletion-destroyed-another-backup.md)
 - [A refused deletion destroyed snapshots, and a purge could stop halfway](bugs/deletion-in-steps.md)
 - [The API confirmed the deletion of a snapshot that stayed (P45, P80)](bugs/deletion-of-a-renamed-snapshot.md)
 - [With several cells, a volume that exists was denied (M16)](bugs/denied-volumes.md)
@@ -298,6 +304,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A migration's source read what its target wrote](bugs/former-host-reads-on.md)
 - [A host read on after its attachment had ended (A1)](bugs/former-hosts.md)
 - [Overwrites hung on a full cell, and what could not be placed was never refused (H4, and part of H5)](bugs/full-cell-hangs.md)
+- [On a full disk no backup could be deleted](bugs/full-disk-deleted-no-backup.md)
 - [Flash on a full file system](bugs/full-flash.md)
 - [A full storage showed as empty (P94, P96)](bugs/full-storage-shows-as-empty.md)
 - [Writes stopped if an outage began while a credit was being replaced](bugs/gap-in-credit.md)
@@ -322,6 +329,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A running guest's disk was rolled back, or became another tenant's](bugs/guest-loses-its-disk.md)
 - [A half-finished upgrade said that going back was safe (M17)](bugs/half-finished-upgrade.md)
 - [A node acknowledged writes to a disk that it knew to be gone](bugs/hidden-disks-take-writes.md)
+- [One folder that hung stopped every mover](bugs/hung-folder-stopped-movers.md)
 - [Flash whose writes hung stayed in service (R7)](bugs/hung-writes.md)
 - [After a recovery, a client reached another tenant's volume](bugs/identifier-given-twice.md)
 - [A large idle volume took checkpoints for ever (H13)](bugs/idle-checkpoints.md)
@@ -330,6 +338,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A volume in use was deleted or rolled back without --force (L11)](bugs/in-use-at-a-silent-gateway.md)
 - [The only client of a shared volume was disconnected (P61)](bugs/joined-ranges.md)
 - [A change of TLS key made Linux drop its path](bugs/key-update-drops-path.md)
+- [After `verify` had found damage, the next 30 backups inherited it](bugs/known-damage-was-inherited.md)
 - [Large forwarded writes hung while they waited for their turn (P14, P15, P12)](bugs/large-frames-wait.md)
 - [Two commands gave up last copies without `--lose-data`](bugs/last-copies-unasked.md)
 - [Under a controller of 0.2.0, nobody checked for last copies](bugs/last-copies-under-an-earlier-leader.md)
@@ -424,6 +433,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A change of tenant was refused, and carried out](bugs/refused-and-carried-out.md)
 - [A creation that its cell refused held up all else](bugs/refused-creation.md)
 - [A refused forced deletion disconnected the guest, and said that nothing had changed](bugs/refused-deletion-disconnects.md)
+- [A refused removal took the target from the first cell](bugs/refused-removal-took-the-target.md)
 - [A file that had been grown was missing after every restart](bugs/regrown-file.md)
 - [Notes of credit were confirmed although they had not been taken](bugs/rejected-notes.md)
 - [A rejoin on used disks made the node exit](bugs/rejoin-ends-the-node.md)
@@ -464,10 +474,13 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway that slept through a rollback served the old volume (W3)](bugs/rollback-and-old-owner.md)
 - [A tenant's admin passed its quota by rolling back](bugs/rollback-passes-quota.md)
 - [Status settled a root key without a cell](bugs/root-key-settled-without-a-cell.md)
+- [Room in a bucket was never freed after a damaged backup or a lost cluster](bugs/room-in-a-bucket-was-never-freed.md)
 - [`recover --without` before the finish barred going back](bugs/roster-before-the-finish.md)
+- [One rotten object stopped a volume's backups for good](bugs/rotten-object-stopped-backups.md)
 - [After a blackout, status asked for a node that was running to be brought back](bugs/running-node-blamed.md)
 - [A stripe stayed unreadable although its former pieces had all of it](bugs/salvage-without-targets.md)
 - [A seal was lost with the store, and cleaned blocks with it](bugs/seal-lost-with-the-store.md)
+- [A second cluster's pin was void, so its guest lost its disk](bugs/second-cluster-s-pin-was-void.md)
 - [A second restore was refused as a rollback (M13)](bugs/second-restore.md)
 - [Hosts of a shared volume wait, or are dropped](bugs/shared-hosts-wait.md)
 - [Disks' names shifted, and the node did not start](bugs/shifted-names.md)
@@ -489,6 +502,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The manual's steps for a new machine and a second site stopped halfway](bugs/steps-that-stop-halfway.md)
 - [A gateway that was stopping said that a volume did not exist](bugs/stopping-gateway-denies-volumes.md)
 - [One stray node of another cell stopped all writes and repairs (M10)](bugs/stray-node.md)
+- [A space after a target's URL made another place](bugs/stray-space-in-a-target.md)
 - [Under a strict umask, `weir join` left roles that could not start (R13)](bugs/strict-umask.md)
 - [One lost row took all three summaries, and so the volume](bugs/summaries-in-one-row.md)
 - [Nodes at each other's addresses were taken for one another (L2)](bugs/swapped-addresses.md)
@@ -517,6 +531,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A takeover kept to an end that it could no longer read](bugs/unreadable-log-end.md)
 - [A node took evidence that it could not read for blank](bugs/unreadable-receipt.md)
 - [A sector that gave a read error stopped its extent's repair for good](bugs/unreadable-sectors.md)
+- [A server that ignores `If-None-Match` was accepted at the second try](bugs/unsafe-server-was-accepted.md)
 - [Writes relied on an extent or a claim that no node had saved (M3, M9)](bugs/unsaved-extents.md)
 - [Pieces without a record stayed after a recovery](bugs/unsaved-pieces.md)
 - [A guest that connected while nothing could be saved was forgotten with the store](bugs/unsaved-use-was-forgotten.md)

@@ -33,6 +33,8 @@ It also lists the packs that it inherits, since one that is missing would otherw
 
 ## Deleting without a lock
 
+This design trusted lists. [The roll](proof-in-a-bucket.md) has since been added to it.
+
 A lock in a bucket needs an expiry, and so a clock and a limit on pauses. Counts of references cannot be changed together with the table. So a backup announces itself and then looks, and a deletion withdraws a name and then looks.
 The first design had only that, and was wrong twice:
 

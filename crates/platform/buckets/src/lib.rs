@@ -2,6 +2,8 @@
 //!
 //! It may touch the network and files, on threads of its own, and sees no key but S3's.
 
+mod folder;
+
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,19 +12,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{TryStreamExt, future};
 use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::http::HttpBuilder;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
     ClientOptions, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-    StaticCredentialProvider,
+    RetryError, StaticCredentialProvider,
 };
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 use weir_host::bucket::{AccessKey, Address, Bucket, BucketError, Object, OpenBucket, Part, Pending};
 
+use crate::folder::Folders;
+
 const THREADS: usize = 2;
+/// Folders that hang keep their threads, and must leave some for the others.
+const MOST_WAITING_THREADS: usize = 4096;
 /// Nothing is sent back while a pack goes up, and this lets eight of them share a link of 10 Mbit/s.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// After these a shipment says why it is held up, and is tried again from where it was.
@@ -30,17 +36,19 @@ const RETRIES: usize = 5;
 
 /// Starts the threads that all buckets share. A request that takes longer than `timeout` is made again.
 pub fn opener(timeout: Duration) -> std::io::Result<OpenBucket> {
-    let runtime =
-        Builder::new_multi_thread().worker_threads(THREADS).thread_name("buckets").enable_all().build()?;
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(THREADS).max_blocking_threads(MOST_WAITING_THREADS);
+    let runtime = builder.thread_name("buckets").enable_all().build()?;
     // A runtime must not be dropped within another, and a process needs this one until it ends.
     let runtime: &Runtime = Box::leak(Box::new(runtime));
+    let folders = Folders::new(runtime.handle().clone(), timeout);
     Ok(Rc::new(move |address| {
         if let Address::Folder(path) = address {
-            let missing = |why| BucketError(format!("the mover cannot open the folder {path}: {why}"));
-            std::fs::read_dir(path).map_err(missing)?;
+            return Ok(Rc::new(folders.at(path)));
         }
-        let store = open(address, timeout).map_err(explain)?;
-        Ok(Rc::new(Store { store, threads: runtime.handle().clone() }))
+        let (store, is_s3) =
+            (open(address, timeout).map_err(explain)?, matches!(address, Address::S3 { .. }));
+        Ok(Rc::new(Store { store, is_s3, threads: runtime.handle().clone() }))
     }))
 }
 
@@ -54,9 +62,7 @@ fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Er
     };
     let retry = RetryConfig { max_retries: RETRIES, retry_timeout: 2 * timeout, ..Default::default() };
     let (bucket, prefix, endpoint, region, AccessKey { id, secret }) = match address {
-        Address::Folder(path) => {
-            return Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
-        }
+        Address::Folder(_) => return Err(Error::NotSupported { source: "a folder has no server".into() }),
         Address::Web(url) => {
             return Ok(Arc::new(
                 HttpBuilder::new()
@@ -77,6 +83,7 @@ fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Er
         .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
         .with_bucket_name(bucket)
         .with_region(region)
+        .with_disable_bulk_delete(true)
         .with_client_options(options(endpoint.as_deref().unwrap_or_default()))
         .with_retry(retry);
     if let Some(endpoint) = endpoint {
@@ -85,13 +92,30 @@ fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Er
     Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
 }
 
+fn causes(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source())
+}
+
 /// The library's own message often leaves out the first cause.
 fn explain(error: Error) -> BucketError {
-    let (said, first) =
-        (error.to_string(), std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()));
-    let cause = first.last().map(ToString::to_string).filter(|cause| !said.contains(cause));
+    let said = error.to_string();
+    let cause = causes(&error).last().map(ToString::to_string).filter(|cause| !said.contains(cause));
     let said = cause.map_or(said.clone(), |cause| format!("{said}: {cause}"));
-    BucketError(in_plain_words(&said.split_whitespace().collect::<Vec<_>>().join(" ")))
+    let said = in_plain_words(&said.split_whitespace().collect::<Vec<_>>().join(" "));
+    let request = causes(&error).find_map(|it| it.downcast_ref::<RetryError>());
+    let transport = causes(&error).find_map(|it| it.downcast_ref::<HttpError>()).map(HttpError::kind);
+    match (request.map(|it| it.status().map(|status| status.as_u16())), transport) {
+        (Some(Some(400 | 403 | 405 | 500 | 501 | 507)), _) => BucketError::Refused(said),
+        // A server that finds rot while it sends can only break off its answer, and does so at every try.
+        (None, Some(kind)) if kind != HttpErrorKind::Timeout => BucketError::Refused(said),
+        _ => BucketError::Unavailable(said),
+    }
+}
+
+/// The library calls every 404 "not found", also a proxy's that has no route, and that for a missing bucket.
+fn is_absent(error: &Error, is_s3: bool) -> bool {
+    let mut bodies = causes(error).filter_map(|it| it.downcast_ref::<RetryError>()?.body());
+    matches!(error, Error::NotFound { .. }) && (!is_s3 || bodies.any(|it| it.contains("NoSuchKey")))
 }
 
 /// Puts the cause first for the usual mistakes in an address, and leaves out the rest of an S3 server's document.
@@ -109,11 +133,18 @@ fn in_plain_words(said: &str) -> String {
 
 struct Store {
     store: Arc<dyn ObjectStore>,
+    is_s3: bool,
     threads: Handle,
 }
 
 /// A request that nobody waits for is not repeated.
 struct Running<T>(JoinHandle<T>);
+
+impl<T> Running<T> {
+    async fn end(mut self) -> Result<T, BucketError> {
+        (&mut self.0).await.map_err(|why| BucketError::Unavailable(why.to_string()))
+    }
+}
 
 impl<T> Drop for Running<T> {
     fn drop(&mut self) {
@@ -132,16 +163,19 @@ impl Store {
     {
         let request = Path::parse(path).map(|path| request(self.store.clone(), path));
         Box::pin(async {
-            let mut running = Running(self.threads.spawn(request.map_err(|why| explain(why.into()))?));
-            (&mut running.0).await.map_err(|why| BucketError(why.to_string()))?.map_err(explain)
+            Running(self.threads.spawn(request.map_err(|why| explain(why.into()))?))
+                .end()
+                .await?
+                .map_err(explain)
         })
     }
 }
 
 impl Bucket for Store {
     fn get(&self, path: String) -> Pending<'_, Option<Bytes>> {
-        self.run(path, async |store, path| match store.get(&path).await {
-            Err(Error::NotFound { .. }) => Ok(None),
+        let is_s3 = self.is_s3;
+        self.run(path, async move |store, path| match store.get(&path).await {
+            Err(why) if is_absent(&why, is_s3) => Ok(None),
             found => Ok(Some(found?.bytes().await?)),
         })
     }
@@ -151,13 +185,14 @@ impl Bucket for Store {
             let version = meta.e_tag.unwrap_or_else(|| meta.last_modified.to_string());
             Some(Part { data, object_bytes: meta.size, version })
         };
+        let is_s3 = self.is_s3;
         self.run(path, async move |store, path| {
             match store
                 .get_opts(&path, GetOptions { range: Some(range.clone().into()), ..Default::default() })
                 .await
             {
                 Ok(found) => Ok(part(found.meta.clone(), found.bytes().await?)),
-                Err(Error::NotFound { .. }) => Ok(None),
+                Err(why) if is_absent(&why, is_s3) => Ok(None),
                 Err(why) => match store.head(&path).await {
                     Ok(meta) if meta.size <= range.start => Ok(part(meta, Bytes::new())),
                     _ => Err(why),
@@ -181,8 +216,9 @@ impl Bucket for Store {
     }
 
     fn delete(&self, path: String) -> Pending<'_, ()> {
-        self.run(path, async |store, path| match store.delete(&path).await {
-            Err(Error::NotFound { .. }) => Ok(()),
+        let is_s3 = self.is_s3;
+        self.run(path, async move |store, path| match store.delete(&path).await {
+            Err(why) if is_absent(&why, is_s3) => Ok(()),
             outcome => outcome,
         })
     }
@@ -215,7 +251,13 @@ mod tests {
 
     #[test]
     fn a_missing_folder_is_named() {
-        let refusal = opener(REQUEST_TIMEOUT).unwrap()(&Address::Folder("/no/such".into())).err().unwrap();
-        assert!(refusal.0.starts_with("the mover cannot open the folder /no/such: No such"), "{}", refusal.0);
+        let folder = opener(REQUEST_TIMEOUT).unwrap()(&Address::Folder("/no/such".into())).unwrap();
+        let said = Builder::new_current_thread()
+            .build()
+            .unwrap()
+            .block_on(folder.get("a".into()))
+            .unwrap_err()
+            .to_string();
+        assert!(said.starts_with("the mover cannot open the folder /no/such: No such"), "{said}");
     }
 }

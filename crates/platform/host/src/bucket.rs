@@ -46,8 +46,14 @@ impl fmt::Display for Address {
 
 /// The request has failed. A change may have been made all the same, or may yet be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct BucketError(pub String);
+pub enum BucketError {
+    /// The bucket is away, slow or busy.
+    #[error("{0}")]
+    Unavailable(String),
+    /// It has answered that it will not or cannot do this, as for an object that has rotted or where nothing may be written.
+    #[error("{0}")]
+    Refused(String),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Object {
@@ -64,7 +70,10 @@ pub struct Part {
 
 pub type Pending<'a, T> = LocalBoxFuture<'a, Result<T, BucketError>>;
 
-/// A change is atomic, and once it has returned it is durable and seen by every later request.
+/// A change is atomic, and once it has returned it is durable and seen by every later creation. What a read returns is true.
+/// But a read may find nothing where there is an object, and a list may lag or lack entries, so neither proves that one is absent.
+///
+/// All requests of one `Bucket` go to one place, whatever is mounted or unmounted meanwhile.
 pub trait Bucket {
     fn get(&self, path: String) -> Pending<'_, Option<Bytes>>;
     /// The part stops short at the object's end. The `range` is not empty.
@@ -74,8 +83,9 @@ pub trait Bucket {
     fn create(&self, path: String, data: Bytes) -> Pending<'_, bool>;
     /// Does nothing if there is no such object.
     fn delete(&self, path: String) -> Pending<'_, ()>;
-    /// Returns what lies below a folder, in no order. What comes or goes meanwhile may or may not be listed.
+    /// Returns what lies below a folder, in no order.
     fn list(&self, folder: String) -> Pending<'_, Vec<Object>>;
 }
 
+/// It never waits. A place that is missing fails the first request.
 pub type OpenBucket = Rc<dyn Fn(&Address) -> Result<Rc<dyn Bucket>, BucketError>>;

@@ -54,6 +54,7 @@ pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: M
         remotes,
         config,
         open_bucket,
+        places: Default::default(),
         sections,
         hydrations: Semaphore::new(HYDRATIONS_AT_ONCE),
         answering_cells,

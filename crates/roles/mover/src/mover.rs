@@ -1,18 +1,22 @@
 //! What all of a mover's tasks share.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use weir_admin::Client;
-use weir_commands::shipments::Setback;
+use weir_commands::shipments::{Place, Setback};
 use weir_host::Host;
 use weir_host::bucket::OpenBucket;
 
 use crate::remotes::Remotes;
 
 pub const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+
+/// The places of a bucket's backups, by their names. An entry never changes, so a mover reads each only once.
+pub type Places = RefCell<BTreeMap<String, Place>>;
 
 pub type Result<T> = std::result::Result<T, Setback>;
 
@@ -32,6 +36,8 @@ pub struct Mover {
     pub remotes: Remotes,
     pub config: Config,
     pub open_bucket: OpenBucket,
+    /// What it has read of each target's entries, by the target's name.
+    pub places: RefCell<BTreeMap<String, Rc<Places>>>,
     pub sections: Semaphore,
     pub hydrations: Semaphore,
     /// How many cells have answered its last call.

@@ -37,27 +37,24 @@ async fn use_bucket(
         BucketWork::BackUp { backup, export, base } => {
             back_up(mover, pace, progress, &vault, &backup, &export, base).await
         }
-        BucketWork::Restore { backup, export, copies, from_bytes } => {
-            let (source, sink) = (
-                Reader::open(&vault, &backup).await?,
-                Filling {
-                    export: Export::open(&mover.host, &mover.config.nbd, pace, &export).await?,
-                    copies,
-                },
-            );
-            copy(mover, &source, &sink, from_bytes..backup.size_bytes, progress).await
+        BucketWork::Restore { backup, export, copies, from_bytes, pin } => {
+            let restore = async |source: &Reader| {
+                let export = Export::open(&mover.host, &mover.config.nbd, pace, &export).await?;
+                copy(mover, source, &Filling { export, copies }, from_bytes..backup.size_bytes, progress)
+                    .await
+            };
+            Reader::pinning(&vault, &backup, pin.get().copied(), restore).await
         }
-        BucketWork::Verify { backup, from_bytes } => {
-            copy(
-                mover,
-                &Reader::open(&vault, &backup).await?,
-                &Nowhere,
-                from_bytes..backup.size_bytes,
-                progress,
-            )
-            .await
+        BucketWork::Verify { backup, from_bytes, pin } => {
+            let verify = async |source: &Reader| {
+                copy(mover, source, &Nowhere, from_bytes..backup.size_bytes, progress).await
+            };
+            Reader::pinning(&vault, &backup, pin.get().copied(), verify).await
         }
-        BucketWork::Delete { name, place } => vault.delete(&name, place).await,
+        BucketWork::Delete { name, place, spares_whole } => match spares_whole.get() {
+            Some(()) => vault.delete_unless_whole(&name, place).await,
+            None => vault.delete(&name, place).await,
+        },
     }
 }
 
@@ -90,7 +87,7 @@ pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result
         Question::Bucket(target, selection) => {
             let look = async |vault: &Vault| match selection {
                 Some(selection) => vault.find(selection).await,
-                None => vault.prepare().await.map(|()| Finding::default()),
+                None => vault.prepare(&target.address).await.map(|()| Finding::default()),
             };
             ask_bucket(&mover, &target, look).await.map(Found::Bucket)
         }
@@ -100,6 +97,12 @@ pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result
                 Reader::pin(vault, &backup, id).await.map(|_| Found::Pinned)
             };
             ask_bucket(&mover, &target, pin).await
+        }
+        Question::Identify(_, target) => {
+            ask_bucket(&mover, &target, Vault::identify).await.map(|()| Found::Bucket(Finding::default()))
+        }
+        Question::TryAgain(_, target) => {
+            ask_bucket(&mover, &target, Vault::try_again).await.map(|()| Found::Bucket(Finding::default()))
         }
         Question::Volumes(remote, call) => {
             remotes::describe(&mover.host, &mover.remotes, &remote, &call).await.map(Found::Volumes)

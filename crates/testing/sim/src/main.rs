@@ -112,6 +112,9 @@ struct Kind {
     /// Backups are made, restored and deleted at once, while every process dies and the bucket fails.
     #[arg(long, group = "twist")]
     backups: bool,
+    /// The same, in a bucket whose lists lag or lack entries, and which has stray 404s, rot, hangs and remounts.
+    #[arg(long, group = "twist")]
+    buckets: bool,
     /// A VM goes back and forth between two sites, while every process of both dies.
     #[arg(long, group = "twist")]
     mirrors: bool,
@@ -129,6 +132,7 @@ impl Kind {
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
             _ if self.backups => weir_sim::backups::run_with_backups(seed),
+            _ if self.buckets => weir_sim::backups::run_with_bucket_faults(seed),
             _ if self.hydration => weir_sim::backups::run_with_hydration(seed),
             _ if self.moves => weir_sim::moves::run_with_moves(seed),
             _ if self.mirrors => weir_sim::mirrors::run_with_mirrors(seed),
@@ -159,6 +163,7 @@ impl Kind {
             (self.snapshots, "--snapshots"),
             (self.full, "--full"),
             (self.backups, "--backups"),
+            (self.buckets, "--buckets"),
             (self.mirrors, "--mirrors"),
             (self.moves, "--moves"),
             (self.hydration, "--hydration"),

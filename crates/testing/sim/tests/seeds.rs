@@ -54,6 +54,14 @@ fn every_restored_volume_is_one_snapshot_of_its_source() {
 }
 
 #[test]
+fn every_listed_backup_restores_whatever_the_bucket_has_hidden_or_lost() {
+    for seed in drawn(0..12) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::backups::run_with_bucket_faults(seed));
+        assert!(outcome.is_ok(), "replay with: {} --buckets", replay_command(seed));
+    }
+}
+
+#[test]
 fn a_hydrating_volume_reads_as_its_source_and_its_writes() {
     for seed in drawn(0..8) {
         let outcome = std::panic::catch_unwind(|| weir_sim::backups::run_with_hydration(seed));

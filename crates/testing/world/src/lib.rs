@@ -36,7 +36,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use bucket::SimBucket;
+pub use bucket::{BucketFaults, SimBucket};
 pub use clock::Clock;
 pub use conditions::{Conditions, Latency};
 pub use drive::{DiskFaults, Drive, DriveImage, Drives, DrivesImage, Rot};

@@ -35,7 +35,7 @@ impl Source {
     }
 }
 
-/// A hydration keeps its backup's packs from any cell's or cluster's deletion. It does so with the pin of a backup that has this name
+/// A reader keeps its backup's packs from any cell's or cluster's deletion. It does so with the pin of a backup that has this name
 /// and place, and is never finished. To delete that one releases them.
 pub fn pin_of(id: ShipmentId, backup: &Backup) -> (String, Place) {
     let identity = SnapshotIdentity(u128::from(id.0).to_be_bytes());
@@ -47,8 +47,8 @@ pub fn pinned_by(name: &str) -> Option<&str> {
     name.rsplit_once(PIN).filter(|(_, id)| id.parse::<ShipmentId>().is_ok()).map(|(backup, _)| backup)
 }
 
-/// Has a mover make the [pin](pin_of) of an instant restore, in the way of an [`Inquire`](crate::shipments::Inquire). The cell
-/// creates no volume for the restore before this has succeeded.
+/// Has a mover make the [pin](pin_of) of a reader, in the way of an [`Inquire`](crate::shipments::Inquire). The cell
+/// creates no volume for an instant restore before this has succeeded.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PinBackup {
     pub gate: Gate<11>,
@@ -141,6 +141,7 @@ pub struct Owner {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HydrationWork {
+    /// That of its [pin](pin_of).
     pub id: ShipmentId,
     pub source: Source,
     /// A backup has this.

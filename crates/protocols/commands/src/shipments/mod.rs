@@ -59,6 +59,8 @@ pub struct Target {
     pub name: String,
     pub address: Address,
     pub key: BackupKey,
+    /// The cell draws this and has a mover leave it in the bucket. No place that lacks it is taken for the target.
+    pub identity: Added<12, u64>,
 }
 
 impl Target {
@@ -128,6 +130,8 @@ pub struct AddTarget {
 pub struct RemoveTarget {
     pub gate: Gate<11>,
     pub name: String,
+    /// It is only answered as the removal would be, so that no cell removes a target which another needs.
+    pub is_trial: Added<12, ()>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -324,7 +328,8 @@ pub struct Inquire {
     pub selection: Selection,
 }
 
-/// Asks in the same way whether a bucket works and a key fits. An empty bucket is prepared for that key.
+/// Asks in the same way whether a bucket works and a key fits. An empty bucket is prepared for that key, unless the cell
+/// knows its address.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TryTarget {
     pub gate: Gate<11>,
@@ -375,8 +380,12 @@ pub enum Question {
     Letter(Vec<Remote>, CellId, Letter),
     /// The URL of a disk that is to be imported.
     Foreign(String),
-    /// It pins the backup for that instant restore, and finds whether it was in time.
+    /// It pins the backup for that reader, and finds whether it was in time.
     Pin(Target, Backup, ShipmentId),
+    /// It leaves the target's identity in the bucket.
+    Identify(Gate<12>, Target),
+    /// It tries a target that has been added before, and labels nothing.
+    TryAgain(Gate<12>, Target),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -469,14 +478,18 @@ pub enum BucketWork {
         /// Those of the new volume.
         copies: u8,
         from_bytes: u64,
+        pin: Added<12, ShipmentId>,
     },
     Verify {
         backup: Backup,
         from_bytes: u64,
+        pin: Added<12, ShipmentId>,
     },
     Delete {
         name: String,
         place: Option<Place>,
+        /// It only clears away an unfinished backup.
+        spares_whole: Added<12, ()>,
     },
 }
 

@@ -185,7 +185,10 @@ impl Client {
             return Ok(begun);
         }
         let cell = self.any_cell().await?;
-        cell.start_shipment(id, target, Order::Verify(cell.find_backup(target, name).await?)).await
+        let shipment =
+            cell.start_shipment(id, target, Order::Verify(cell.find_backup(target, name).await?)).await?;
+        cell.pin_if_possible(id).await;
+        Ok(shipment)
     }
 
     pub async fn delete_backup(&self, request: &RequestId, target: &str, name: &str) -> Result<Shipment> {
@@ -240,6 +243,8 @@ impl Client {
             if is_instant {
                 let (gate, number) = (cell.gate_of_version_11().await?, self.host().random());
                 cell.until_found(&PinBackup { gate, number, id }).await?;
+            } else {
+                cell.pin_if_possible(id).await;
             }
             Ok(shipment)
         };

@@ -102,6 +102,13 @@ pub fn restore(
             put(Key::Uses(id), &record)
         });
     }
+    // An unfinished backup may have ended well since, and then its failure here must not delete it.
+    for (id, mut shipment) in records.shipping.shipments {
+        if shipment.end.is_none() && shipment.backup_job().is_some() {
+            shipment.may_be_whole = Added::if_switched_on(cell.cluster_version, ());
+            changes.push(put(Key::Shipment(id), &shipment));
+        }
+    }
     // The other site may have been given a mirror's volumes since.
     let mut given_up = BTreeMap::new();
     for (id, mut mirror) in records.shipping.mirrors.into_iter().filter(|(_, it)| it.part.sends()) {

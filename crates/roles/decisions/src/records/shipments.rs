@@ -71,6 +71,12 @@ pub struct ShipmentRecord {
     /// This is empty for a copy and an import.
     pub target: String,
     pub job: Job,
+    /// What names the pin of one that reads a backup. It is random, since another cell can have a shipment with the same identifier.
+    pub pin: Added<12, ShipmentId>,
+    /// The time of day at which it found its backup damaged, until the volume has a sound one.
+    pub damage_seen: Added<12, u64>,
+    /// The metadata has been restored from before the end of this backup, or of the one that this clears away.
+    pub may_be_whole: Added<12, ()>,
     /// When it began or ended, by the cell's clock.
     pub since: Duration,
     /// A mover goes on from here.
@@ -183,6 +189,21 @@ impl ShipmentRecord {
             Job::Delete { name, .. } => name,
             Job::Copy(job) => &job.name,
             Job::Hydrate(job) => job.source.name(),
+        }
+    }
+
+    /// Returns the backup that it restores or verifies.
+    pub fn backup_read(&self) -> Option<&Backup> {
+        match &self.job {
+            Job::Restore { backup, .. } | Job::Verify(backup) => Some(backup),
+            Job::Hydrate(job) => {
+                if let Source::Backup(backup) = &job.source {
+                    Some(backup)
+                } else {
+                    None
+                }
+            }
+            _ => None,
         }
     }
 

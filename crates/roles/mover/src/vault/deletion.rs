@@ -1,53 +1,85 @@
-//! Deletes a backup, and then the packs of its family that nobody needs. `weir_model::vault` checks the order of the steps.
-
-use std::collections::BTreeSet;
+//! Deletes a backup, or releases a reader's pin. `weir_model::vault` checks the order of the steps.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use weir_commands::shipments::hydration::pinned_by;
 use weir_commands::shipments::{Place, Setback};
+use weir_host::bucket::BucketError;
 
 use super::catalogue::{Entry, path_of_entry, path_of_tombstone};
-use super::{
-    PACKS, PINS, PROGRESS, REQUESTS_AT_ONCE, TABLES, Table, Vault, ask, in_family, path_of, unless_damaged,
-};
+use super::{PINS, PROGRESS, Presence, TABLES, Vault, ask, in_family, passing, path_of, unless_damaged};
 use crate::mover::Result;
 
 /// It changes before any table is removed.
-const STAMP: &str = "stamp";
+pub(super) const STAMP: &str = "stamp";
+/// A deletion must write a little before it frees anything, and on a full disk it uses this object's room for that.
+const RESERVE: &str = "reserve";
+const RESERVE_BYTES: usize = 64 << 10;
 
 impl Vault {
-    /// Without a `place`, its entry is damaged, and only that is removed.
+    /// Without a `place`, its entry is damaged. Only that is removed, and the family's next sweep takes the rest.
     pub async fn delete(&self, name: &str, place: Option<Place>) -> Result<()> {
-        let is_another = matches!(unless_damaged(self.entry(name).await)?, Some(Entry::Live(it)) if Some(it.place) != place);
-        if !is_another {
+        if let Some((backup, place)) = pinned_by(name).zip(place) {
+            return self.release(name, backup, place).await;
+        }
+        let entry = unless_damaged(self.entry(name, Presence::Possible).await)?;
+        self.remove([RESERVE.into()]).await?;
+        if !matches!(entry, Some(Entry::Live(it)) if Some(it.place) != place) {
             ask(self.bucket.put(path_of_tombstone(name), Bytes::new())).await?;
             self.remove([path_of_entry(name)]).await?;
         }
-        // A restore must remove no pack of a backup that nobody has deleted. A deletion that comes after this look sees no pin.
-        if let Some((backup, place)) = pinned_by(name).zip(place) {
-            self.unpin(place).await?;
-            if ask(self.bucket.get(path_of_tombstone(backup))).await?.is_none() {
+        let Some(place) = place else { return Ok(()) };
+        self.erase(place).await?;
+        self.free_room(place).await
+    }
+
+    /// It takes the name with an empty entry, since only that proves that the backup has none.
+    pub async fn delete_unless_whole(&self, name: &str, place: Option<Place>) -> Result<()> {
+        let path = path_of_entry(name);
+        if !self.is_deleted(name, Presence::Possible).await?
+            && !ask(self.bucket.create(path.clone(), Bytes::new())).await?
+        {
+            let unseen = || Setback::Passing("the bucket does not show the backup's entry".into());
+            if !self.get_bytes(&path, Presence::Expected).await?.ok_or_else(unseen)?.is_empty() {
                 return Ok(());
             }
         }
-        match place {
-            Some(place) => self.erase(place).await.map_err(|setback| match setback {
-                Setback::Final(why) => {
-                    Setback::Final(why.context("the backup is deleted, but its room is not freed"))
+        self.delete(name, place).await
+    }
+
+    async fn release(&self, name: &str, backup: &str, place: Place) -> Result<()> {
+        match self.bucket.put(path_of_tombstone(name), Bytes::new()).await {
+            Err(why @ BucketError::Refused(_)) => {
+                // A bucket that takes no writes has most likely taken no pin either.
+                if self.get_bytes(&path_of(place, PINS), Presence::Expected).await?.is_none() {
+                    return Ok(());
                 }
-                passing => passing,
-            }),
-            None => Ok(()),
+                return self.remove([RESERVE.into()]).await.and(Err(passing(why)));
+            }
+            outcome => outcome.map_err(passing)?,
+        }
+        self.unpin(place).await?;
+        // A restore must remove no pack of a backup that nobody has deleted. A deletion that comes after this look sees no pin.
+        match self.is_deleted(backup, Presence::Possible).await? {
+            true => self.free_room(place).await,
+            false => Ok(()),
         }
     }
 
-    async fn remove(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
-        stream::iter(paths)
-            .map(|path| ask(self.bucket.delete(path)))
-            .buffer_unordered(REQUESTS_AT_ONCE)
-            .try_collect()
-            .await
+    async fn free_room(&self, place: Place) -> Result<()> {
+        self.sweep(place).await.map_err(|setback| match setback {
+            Setback::Final(why) => {
+                Setback::Final(why.context("the backup is deleted, but its room is not freed"))
+            }
+            passing => passing,
+        })?;
+        self.keep_reserve().await;
+        Ok(())
+    }
+
+    pub(super) async fn keep_reserve(&self) {
+        // A file system that compresses would keep no room for zeros.
+        let noise = (0..RESERVE_BYTES / 8).flat_map(|_| self.host.random().to_le_bytes()).collect();
+        let _until_the_next_time = self.bucket.create(RESERVE.into(), noise).await;
     }
 
     pub(super) async fn unpin(&self, place: Place) -> Result<()> {
@@ -55,53 +87,11 @@ impl Vault {
         self.remove([path_of(place, PINS)]).await
     }
 
-    /// Removes all that a backup has for itself. Its name must lead elsewhere for good.
+    /// Removes all that a backup has for itself, but for its packs. Its name must lead elsewhere for good.
     pub(super) async fn erase(&self, place: Place) -> Result<()> {
         let stamp = format!("{:016x}{:016x}\n", self.host.random(), self.host.random());
         ask(self.bucket.put(in_family(place, STAMP), stamp.into())).await?;
         self.remove([path_of(place, TABLES)]).await?;
-        self.unpin(place).await?;
-        self.sweep(place).await
-    }
-
-    /// A list is not taken at one instant. A new backup can hide from it behind a base that is deleted meanwhile, but then the
-    /// stamp has changed.
-    async fn sweep(&self, place: Place) -> Result<()> {
-        let list = async |folder| {
-            Ok(ask(self.bucket.list(in_family(place, folder))).await?.into_iter().map(|it| it.path))
-        };
-        let stamp = || ask(self.bucket.get(in_family(place, STAMP)));
-        let (mut garbage, mut seen) = (BTreeSet::from_iter(list(PACKS).await?), BTreeSet::new());
-        while !garbage.is_empty() {
-            let before = stamp().await?;
-            // A backup that ends meanwhile writes its table before it removes its pin.
-            for folder in [PINS, TABLES] {
-                let paths = Vec::from_iter(list(folder).await?.filter(|path| !seen.contains(path)));
-                let read = async |path: String| Ok((self.needs_of(&path, folder == PINS).await?, path));
-                let mut needs = stream::iter(paths).map(&read).buffer_unordered(REQUESTS_AT_ONCE);
-                while let Some((table, path)) = needs.try_next().await? {
-                    let Some(table) = table else { continue };
-                    table.packs(place).for_each(|pack| _ = garbage.remove(&pack));
-                    if folder == PINS {
-                        let own = path.replace(PINS, PACKS) + "/";
-                        garbage.retain(|pack| !pack.starts_with(&own));
-                    }
-                    seen.insert(path);
-                }
-            }
-            if stamp().await? == before {
-                return self.remove(garbage).await;
-            }
-        }
-        Ok(())
-    }
-
-    /// Removes a pin whose backup has ended, which a mover that died or came late has left.
-    async fn needs_of(&self, path: &str, is_pin: bool) -> Result<Option<Table>> {
-        let Some(table) = self.get::<Table>(path).await? else { return Ok(None) };
-        if is_pin && !matches!(unless_damaged(self.entry(&table.backup).await)?, Some(Entry::Absent)) {
-            return self.remove([path.replace(PINS, PROGRESS), path.into()]).await.map(|()| None);
-        }
-        Ok(Some(table))
+        self.unpin(place).await
     }
 }

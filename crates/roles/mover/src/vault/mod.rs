@@ -1,21 +1,29 @@
 //! The backups in one bucket. `docs/reference/formats/bucket.md` has the format, and the order in which objects come and go.
 //!
 //! Any number of movers, of any clusters, may use a bucket at once. Each may stop or be paused anywhere. None takes a lock.
+//! A list that lacks an object, a read that finds none and an error prove nothing, so none of them lets anything be removed.
 
 mod catalogue;
+mod census;
 mod deletion;
+mod label;
 pub mod pack;
 mod reader;
+mod roll;
 pub mod seal;
+mod sweep;
 mod table;
 #[cfg(test)]
 mod tests;
 mod writer;
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use reader::Reader;
 use seal::Seal;
 use serde::Serialize;
@@ -23,20 +31,34 @@ use serde::de::DeserializeOwned;
 pub use table::{Layer, Table};
 use weir_commands::shipments::{BackupKey, Place, Setback, Target};
 use weir_host::Host;
-use weir_host::bucket::{Bucket, Pending};
+use weir_host::bucket::{Bucket, BucketError, Part, Pending};
 use weir_wire::{ErrorCode, refusal};
 pub(crate) use writer::Writer;
 
-use crate::mover::{Mover, Result};
+use crate::mover::{Mover, Places, Result};
 use crate::section::{Blocks, Parcel, SECTION_BYTES};
 
 /// This many small objects are read, listed or deleted at once.
 const REQUESTS_AT_ONCE: usize = 16;
+/// An object counts as missing or damaged once it has failed so many times, and the label has been read after each.
+const TRIES: usize = 8;
 
 pub(crate) struct Vault {
     host: Host,
     bucket: Rc<dyn Bucket>,
     key: BackupKey,
+    /// That of the target, if it has one yet.
+    identity: Option<u64>,
+    places: Rc<Places>,
+    /// The serials of the packs that it has found damaged.
+    marked: RefCell<BTreeSet<u64>>,
+}
+
+/// Whether an object that is not found is asked for again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Expected,
+    Possible,
 }
 
 /// The folders of a family. The first three have an object for each backup, under its identity.
@@ -58,7 +80,11 @@ fn path_of_pack(place: Place, section: u64, layer: &Layer) -> String {
 }
 
 async fn ask<T>(request: Pending<'_, T>) -> Result<T> {
-    request.await.map_err(|why| Setback::Passing(format!("the bucket: {why}")))
+    request.await.map_err(passing)
+}
+
+fn passing(why: BucketError) -> Setback {
+    Setback::Passing(format!("the bucket: {why}"))
 }
 
 fn damaged(path: &str) -> Setback {
@@ -82,12 +108,24 @@ fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
 
 impl Vault {
     pub fn new(host: &Host, bucket: Rc<dyn Bucket>, key: BackupKey) -> Self {
-        Self { host: host.clone(), bucket, key }
+        Self {
+            host: host.clone(),
+            bucket,
+            key,
+            identity: None,
+            places: Rc::default(),
+            marked: RefCell::default(),
+        }
     }
 
     pub fn at(mover: &Mover, target: &Target) -> Result<Self> {
-        let bucket = (mover.open_bucket)(&target.address).map_err(|why| Setback::Passing(why.0))?;
-        Ok(Self::new(&mover.host, bucket, target.key))
+        let bucket = (mover.open_bucket)(&target.address).map_err(passing)?;
+        let places = mover.places.borrow_mut().entry(target.name.clone()).or_default().clone();
+        Ok(Self {
+            identity: target.identity.get().copied(),
+            places,
+            ..Self::new(&mover.host, bucket, target.key)
+        })
     }
 
     fn sealed(&self, path: &str, record: &impl Serialize) -> Bytes {
@@ -98,8 +136,47 @@ impl Vault {
         Seal::of(self.key, path).open_record(object).ok_or_else(|| damaged(path))
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
-        ask(self.bucket.get(path.into())).await?.map(|object| self.opened(path, &object)).transpose()
+    /// A server or a file system that finds rot gives an error in place of the bytes, so one that lasts is damage too.
+    async fn read<'a, T>(
+        &self,
+        path: &str,
+        presence: Presence,
+        request: impl Fn() -> Pending<'a, Option<T>>,
+    ) -> Result<Option<T>> {
+        let mut failure = None;
+        for _ in 0..TRIES {
+            failure = match request().await {
+                Ok(None) if presence == Presence::Expected => None,
+                Err(BucketError::Refused(why)) => Some(why),
+                outcome => return outcome.map_err(passing),
+            };
+            self.check_label().await?;
+        }
+        let unreadable =
+            |why| Setback::Final(refusal!(BackupDamaged, "the object {path} cannot be read: {why}"));
+        failure.map(unreadable).map_or(Ok(None), Err)
+    }
+
+    async fn get_bytes(&self, path: &str, presence: Presence) -> Result<Option<Bytes>> {
+        self.read(path, presence, || self.bucket.get(path.into())).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str, presence: Presence) -> Result<Option<T>> {
+        self.get_bytes(path, presence).await?.map(|object| self.opened(path, &object)).transpose()
+    }
+
+    async fn get_part(&self, path: &str, range: Range<u64>) -> Result<Part> {
+        let request = || self.bucket.get_part(path.into(), range.clone());
+        self.read(path, Presence::Expected, request).await?.ok_or_else(|| missing(path))
+    }
+
+    async fn list(&self, folder: String) -> Result<impl Iterator<Item = String>> {
+        Ok(ask(self.bucket.list(folder)).await?.into_iter().map(|it| it.path))
+    }
+
+    async fn remove(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
+        let requests = stream::iter(paths).map(|path| ask(self.bucket.delete(path)));
+        requests.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
 
     /// Leaves an object that is there as it is.
@@ -107,18 +184,36 @@ impl Vault {
         ask(self.bucket.create(path.into(), self.sealed(path, record))).await
     }
 
+    /// Every pack is read through this, so no damage is seen that the roll does not hear of.
+    async fn read_each(
+        &self,
+        place: Place,
+        layers: &[Layer],
+        read: impl AsyncFn(&Layer) -> Result<Parcel>,
+    ) -> Result<Parcel> {
+        let read = async |layer: &Layer| {
+            let outcome = read(layer).await;
+            if matches!(&outcome, Err(Setback::Final(why)) if why.code == ErrorCode::BackupDamaged) {
+                self.mark_as_damaged(place, layer).await;
+            }
+            outcome
+        };
+        let parcels = futures::future::join_all(layers.iter().map(read)).await;
+        Ok(parcels.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    }
+
     /// Returns what these layers of a section hold. A later one covers those before it.
     async fn read_layers(&self, place: Place, section: u64, layers: &[Layer]) -> Result<Parcel> {
         let read = async |&layer: &Layer| {
             let path = path_of_pack(place, section, &layer);
-            let object = ask(self.bucket.get(path.clone())).await?.ok_or_else(|| missing(&path))?;
+            let object = self.get_bytes(&path, Presence::Expected).await?.ok_or_else(|| missing(&path))?;
             let seal = Seal::of(self.key, &path);
             let open = move || {
                 pack::open(&seal, &object, layer.index_bytes).filter(|_| object.len() == layer.bytes as usize)
             };
             self.host.offload_if_large(SECTION_BYTES as usize, open).await.ok_or_else(|| damaged(&path))
         };
-        Ok(futures::future::try_join_all(layers.iter().map(read)).await?.into_iter().flatten().collect())
+        self.read_each(place, layers, read).await
     }
 
     /// Does the same for at least a few `blocks`, and fetches only their frames.
@@ -133,10 +228,7 @@ impl Vault {
             let (path, origin) = (path_of_pack(place, section, layer), u64::from(layer.index_bytes));
             let fetch = async |range: Range<u64>| match range.is_empty() {
                 true => Ok(Bytes::new()),
-                false => Ok(ask(self.bucket.get_part(path.clone(), range))
-                    .await?
-                    .ok_or_else(|| missing(&path))?
-                    .data),
+                false => self.get_part(&path, range).await.map(|it| it.data),
             };
             let index: pack::Index = self.opened(&path, &fetch(0..origin).await?)?;
             let (frames, bytes) = index.frames_with(blocks);
@@ -145,6 +237,6 @@ impl Vault {
             let (bytes, open) = (sealed.len(), move || index.open_frames(&seal, frames, &sealed));
             self.host.offload_if_large(bytes, open).await.ok_or_else(|| damaged(&path))
         };
-        Ok(futures::future::try_join_all(layers.iter().map(read)).await?.into_iter().flatten().collect())
+        self.read_each(place, layers, read).await
     }
 }

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use weir_commands::holds::SnapshotIdentity;
+use weir_commands::shipments::hydration::pin_of;
 use weir_commands::shipments::{Backup, BackupKey, Place, Selection, ShipmentId};
 use weir_core::Policy;
 use weir_core::compat::VERSION;
-use weir_world::{SimBucket, World};
+use weir_host::bucket::Address;
+use weir_world::{BucketFaults, SimBucket, World};
 
 use super::{Reader, Vault, Writer};
 use crate::copy::{Sink, Source};
@@ -40,7 +42,7 @@ fn changes(nth: u8) -> BTreeMap<u64, Parcel> {
 }
 
 async fn write(vault: &Vault) {
-    vault.prepare().await.unwrap();
+    vault.prepare(&Address::Folder("/vault".into())).await.unwrap();
     for (nth, base) in [(1, None), (2, Some(backup(1)))] {
         let backup = backup(nth);
         let writer = Writer::begin(vault, &backup, base.as_ref(), None).await.unwrap().unwrap();
@@ -62,10 +64,21 @@ fn files_below(folder: &Path) -> Vec<PathBuf> {
         .collect()
 }
 
+fn samples() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../samples")
+}
+
+fn load(bucket: &SimBucket, folder: &Path) {
+    for file in files_below(folder) {
+        let path = file.strip_prefix(folder).unwrap().to_str().unwrap();
+        bucket.tamper(path, Some(std::fs::read(&file).unwrap().into()));
+    }
+}
+
 #[test]
 fn formats_match_their_samples() {
     for version in FIRST_VERSION..=VERSION {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../../samples/{version}/bucket"));
+        let folder = samples().join(format!("{version}/bucket"));
         let world = World::new(0);
         let bucket = SimBucket::new(&world.host());
         let vault = Vault::new(&world.host(), Rc::new(bucket.clone()), KEY);
@@ -77,12 +90,7 @@ fn formats_match_their_samples() {
                 std::fs::write(folder.join(path), object).unwrap();
             }
         }
-        for file in files_below(&folder) {
-            bucket.tamper(
-                file.strip_prefix(&folder).unwrap().to_str().unwrap(),
-                Some(std::fs::read(&file).unwrap().into()),
-            );
-        }
+        load(&bucket, &folder);
         let found = world.block_on(vault.find(Selection::Page { volume: None, after: None })).unwrap();
         assert_eq!(found.backups, [backup(1), backup(2)]);
         let mut expected = BTreeMap::<u64, Parcel>::new();
@@ -142,6 +150,65 @@ fn a_pin_that_is_paused_anywhere_during_a_deletion_keeps_every_pack_or_fails() {
         }
         is_pinned
     };
-    let outcomes = Vec::from_iter((0..100).map(race));
+    let outcomes = Vec::from_iter((0..160).map(race));
     assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+/// Release 0.4.0 has written three backups of a template, then one of an untouched clone, and a pin of the first.
+mod of_the_first_release {
+    use super::*;
+
+    const PIN: ShipmentId = ShipmentId(0x90f0_cda1_3390_e04c);
+    /// What the first block of each section is filled with, in the order of the backups' names.
+    const FILLINGS: [[u8; 3]; 4] = [[4, 5, 3], [1, 2, 3], [4, 2, 3], [4, 5, 3]];
+    const PINNED: usize = 1;
+
+    fn assert_holds(world: &World, reader: &Reader, nth: usize) {
+        for (section, filling) in (0..).zip(FILLINGS[nth]) {
+            let read = world.block_on(reader.read(section, &Blocks::ALL)).unwrap();
+            assert!(
+                read == [(0, vec![filling; BLOCK_BYTES].into())].into(),
+                "section {section} of backup {nth}"
+            );
+        }
+    }
+
+    fn delete_in_turn(first: usize, faults: BucketFaults) {
+        let world = World::new(0);
+        let bucket = SimBucket::new(&world.host());
+        load(&bucket, &samples().join("bucket-of-0.4.0"));
+        let vault = Vault::new(&world.host(), Rc::new(bucket.clone()), KEY);
+        let backups =
+            world.block_on(vault.find(Selection::Page { volume: None, after: None })).unwrap().backups;
+        assert_eq!(backups.len(), FILLINGS.len());
+        bucket.set_faults(faults);
+        let order = [0, 1, 2, 3].map(|nth| (first + nth) % 4);
+        for (gone, &nth) in order.iter().enumerate() {
+            for &left in &order[gone..] {
+                assert_holds(&world, &world.block_on(Reader::open(&vault, &backups[left])).unwrap(), left);
+            }
+            world.block_on(vault.delete(&backups[nth].name, Some(backups[nth].place))).unwrap();
+        }
+        assert_holds(&world, &world.block_on(Reader::pinned(&vault, &backups[PINNED], PIN)).unwrap(), PINNED);
+        let (name, place) = pin_of(PIN, &backups[PINNED]);
+        world.block_on(vault.delete(&name, Some(place))).unwrap();
+        assert_eq!(bucket.objects().into_keys().find(|it| it.contains("/packs/")), None);
+    }
+
+    #[test]
+    fn each_backup_and_the_pin_outlast_the_others_although_lists_lag_or_lack_their_tables_or_entries() {
+        let lacking = |part: &str| BucketFaults { never_listed: vec![part.into()], ..Default::default() };
+        let lagging = BucketFaults { list_lag: std::time::Duration::from_secs(60), ..Default::default() };
+        for faults in [BucketFaults::default(), lacking("/tables/"), lacking("backups/"), lagging] {
+            (0..4).for_each(|first| delete_in_turn(first, faults.clone()));
+        }
+    }
+
+    /// Nothing leads to an untouched clone's backup but its table and its entry.
+    #[test]
+    #[should_panic(expected = "is missing")]
+    fn a_backup_that_no_list_ever_shows_outlasts_the_others() {
+        let never_listed = vec!["/tables/15a87501".into(), "backups/clone".into()];
+        delete_in_turn(1, BucketFaults { never_listed, ..Default::default() });
+    }
 }

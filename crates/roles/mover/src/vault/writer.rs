@@ -3,15 +3,18 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_commands::shipments::{Backup, Place, Setback};
+use weir_host::bucket::BucketError;
 use weir_wire::refusal;
 
 use super::catalogue::{Entry, path_of_entry};
+use super::roll::{Member, Roll};
 use super::seal::Seal;
 use super::{
-    Layer, PACKS, PINS, PROGRESS, REQUESTS_AT_ONCE, Reader, TABLES, Table, Vault, ask, pack, path_of,
-    path_of_pack, unless_damaged,
+    Layer, PACKS, PINS, PROGRESS, Presence, REQUESTS_AT_ONCE, Reader, TABLES, Table, Vault, ask, pack,
+    passing, path_of, path_of_pack, unless_damaged,
 };
 use crate::copy::Sink;
 use crate::mover::Result;
@@ -22,6 +25,8 @@ const MAX_LAYERS: usize = 8;
 const MAX_BLOCKS: usize = SECTION_BLOCKS as usize * 3 / 2;
 /// Each backup compares one in this many of the sections that it inherits with the snapshot, and the next backup the next ones.
 const AUDITED_EVERY: u64 = 32;
+/// A backup waits for these reads of one byte each.
+const PACKS_CHECKED_AT_ONCE: usize = 64;
 
 pub struct Writer<'a> {
     vault: &'a Vault,
@@ -29,8 +34,10 @@ pub struct Writer<'a> {
     /// Its end is where this try has begun.
     table: RefCell<Table>,
     inherited_sections: u64,
-    /// The bucket lacks a pack of each of these inherited sections.
+    /// A pack of each of these sections is missing or damaged.
     broken: BTreeSet<u64>,
+    /// Damage has been found since its base was begun, so it reads all that it inherits.
+    is_base_suspect: bool,
 }
 
 /// The new layer has these blocks, and lies on so many of the inherited ones.
@@ -52,7 +59,7 @@ impl<'a> Writer<'a> {
         base: Option<&Backup>,
         foreign: Option<BTreeSet<u64>>,
     ) -> Result<Option<Self>> {
-        let Entry::Absent = vault.entry(&backup.name).await? else { return Ok(None) };
+        let Entry::Absent = vault.entry(&backup.name, Presence::Possible).await? else { return Ok(None) };
         let Place { family, identity } = backup.place;
         let empty =
             Table { backup: backup.name.clone(), identity, generation: 0, end: 0, sections: BTreeMap::new() };
@@ -70,27 +77,38 @@ impl<'a> Writer<'a> {
         };
         let pin = match vault.create(&path_of(backup.place, PINS), &pin).await? {
             true => Some(pin),
-            false => vault.get::<Table>(&path_of(backup.place, PINS)).await?,
+            false => vault.get::<Table>(&path_of(backup.place, PINS), Presence::Expected).await?,
         };
         let pin = pin.ok_or_else(|| Setback::Passing("another mover has just ended this backup".into()))?;
+        let base = base.filter(|it| it.place.identity == pin.identity);
+        let join = |roll: &mut Roll| {
+            if !roll.has(identity) && !roll.damaged.is_empty() {
+                roll.checked.insert(identity);
+            }
+            roll.members.insert(Member::with(identity, &pin));
+            base.into_iter().for_each(|it| roll.adopt(it));
+        };
+        let roll = vault.amend(backup.place, join).await?;
+        let is_base_suspect = roll.is_suspect(pin.identity);
         // A deletion that comes after this look sees the pin.
-        let mut table = match base.filter(|it| it.place.identity == pin.identity) {
+        let mut table = match base {
             Some(base) if unless_damaged(vault.has(base).await)? == Some(true) => pin,
             _ => empty,
         };
         let inherited_sections = std::mem::take(&mut table.end);
         table.identity = identity;
         if let Some(done) =
-            unless_damaged(vault.get::<Table>(&path_of(backup.place, PROGRESS)).await)?.flatten()
+            unless_damaged(vault.get::<Table>(&path_of(backup.place, PROGRESS), Presence::Possible).await)?
+                .flatten()
         {
             let later = table.sections.split_off(&done.end);
             table = Table { generation: table.generation, ..done };
             table.sections.extend(later);
         }
-        let broken = sections_with_missing_packs(vault, backup.place, &table).await?;
+        let broken = broken_sections(vault, backup.place, &table, async { Ok(roll) }).await?;
         // What an earlier try has written may be gone too.
         table.end = broken.first().map_or(table.end, |&section| section.min(table.end));
-        Ok(Some(Self { vault, backup, table: table.into(), inherited_sections, broken }))
+        Ok(Some(Self { vault, backup, table: table.into(), inherited_sections, broken, is_base_suspect }))
     }
 
     pub fn first_section(&self) -> u64 {
@@ -102,12 +120,28 @@ impl<'a> Writer<'a> {
         self.inherited_sections
     }
 
-    /// All sections must have been written. If another mover has been quicker, its table stands.
+    /// All sections must have been written. The backup gets its name only if the bucket has all its packs. If
+    /// another mover has been quicker, that one's table stands.
     pub async fn commit(self) -> Result<()> {
         let table = Table { end: self.backup.size_bytes.div_ceil(SECTION_BYTES), ..self.table.into_inner() };
-        self.vault.check_label().await?;
-        self.vault.create(&path_of(self.backup.place, TABLES), &table).await?;
-        self.vault.create(&path_of_entry(&self.backup.name), self.backup).await.map(drop)
+        let (vault, place, path) = (self.vault, self.backup.place, path_of(self.backup.place, TABLES));
+        let lack = async |table: &Table| {
+            let broken = broken_sections(vault, place, table, vault.roll(place)).await?;
+            Ok(broken.first().map(|section| format!("the bucket has lost a pack of section {section}")))
+        };
+        // The next try stores those sections again.
+        try_join(vault.check_label(), lack(&table))
+            .await?
+            .1
+            .map_or(Ok(()), |why| Err(Setback::Passing(why)))?;
+        if !vault.create(&path, &table).await? {
+            let ended = || Setback::Passing("another mover has just ended this backup".into());
+            let standing = vault.get(&path, Presence::Expected).await?.ok_or_else(ended)?;
+            lack(&standing)
+                .await?
+                .map_or(Ok(()), |why| Err(Setback::Final(refusal!(BackupDamaged, "{why}"))))?;
+        }
+        vault.create(&path_of_entry(&self.backup.name), self.backup).await.map(drop)
     }
 
     fn layers_of(&self, section: u64) -> Vec<Layer> {
@@ -180,18 +214,39 @@ fn inheritance(mut table: Table, base: &Backup, backup: &Backup) -> Table {
     Table { backup: backup.name.clone(), generation: table.generation + 1, ..table }
 }
 
-/// A pack that somebody has removed or cut short would otherwise be missing from every later backup.
-async fn sections_with_missing_packs(vault: &Vault, place: Place, table: &Table) -> Result<BTreeSet<u64>> {
+/// Returns the sections with a pack that is missing, cut short or known to be damaged.
+///
+/// A list spares a request for each inherited pack. A server can list what it has failed to store, so new ones are read.
+async fn broken_sections(
+    vault: &Vault,
+    place: Place,
+    table: &Table,
+    roll: impl Future<Output = Result<Roll>>,
+) -> Result<BTreeSet<u64>> {
     let creators = BTreeSet::from_iter(table.sections.values().flatten().map(|it| it.creator));
-    let list = |identity| ask(vault.bucket.list(path_of(Place { identity, ..place }, PACKS)));
-    let listed: Vec<_> =
-        stream::iter(creators).map(list).buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?;
-    let sizes = BTreeMap::from_iter(listed.into_iter().map(|it| (it.path, it.bytes)));
-    let is_there =
-        |section, layer: &Layer| sizes.get(&path_of_pack(place, section, layer)) == Some(&layer.bytes.into());
-    let broken =
-        table.sections.iter().filter(|(section, layers)| !layers.iter().all(|it| is_there(**section, it)));
-    Ok(broken.map(|(&section, _)| section).collect())
+    let list = async |identity| match vault.bucket.list(path_of(Place { identity, ..place }, PACKS)).await {
+        Err(BucketError::Refused(_)) => Ok(Vec::new()),
+        outcome => outcome.map_err(passing),
+    };
+    let lists = stream::iter(creators.into_iter().filter(|&it| it != place.identity)).map(&list);
+    let listed = lists.buffer_unordered(REQUESTS_AT_ONCE).try_concat();
+    let packs =
+        table.sections.iter().flat_map(|(&section, layers)| layers.iter().map(move |it| (section, it)));
+    let missing = async {
+        let sizes = BTreeMap::from_iter(listed.await?.into_iter().map(|it| (it.path, it.bytes)));
+        let check = async |(section, layer): (u64, &Layer)| {
+            let (path, bytes) = (path_of_pack(place, section, layer), u64::from(layer.bytes));
+            let is_there = sizes.get(&path) == Some(&bytes)
+                || unless_damaged(vault.get_part(&path, 0..1).await)?
+                    .is_some_and(|it| it.object_bytes == bytes);
+            Ok((!is_there).then_some(section))
+        };
+        let checks = stream::iter(packs.clone()).map(&check).buffer_unordered(PACKS_CHECKED_AT_ONCE);
+        checks.try_filter_map(async |broken| Ok(broken)).try_collect::<BTreeSet<_>>().await
+    };
+    let (mut broken, roll) = try_join(missing, roll).await?;
+    broken.extend(packs.filter(|(_, layer)| roll.damaged.contains(&layer.serial)).map(|it| it.0));
+    Ok(broken)
 }
 
 impl Sink for Writer<'_> {
@@ -202,7 +257,7 @@ impl Sink for Writer<'_> {
             tracing::warn!(
                 backup = self.backup.name,
                 section,
-                "storing a section afresh, since the bucket has lost a pack of it"
+                "storing a section afresh, since a pack of it is missing or damaged"
             );
             return Ok((Blocks::ALL, Plan::AFRESH));
         }
@@ -211,10 +266,16 @@ impl Sink for Writer<'_> {
         }
         let plan = self.plan_layer(section, changed).await?;
         let is_its_turn = section.wrapping_add(self.table.borrow().generation).is_multiple_of(AUDITED_EVERY);
-        Ok(match is_its_turn && section < self.inherited_sections && plan.blocks != Blocks::ALL {
-            true => (Blocks::ALL, Plan { is_audited: true, ..plan }),
-            false => (plan.blocks.clone(), plan),
-        })
+        let is_suspect = self.is_base_suspect && plan.kept_layers > 0;
+        Ok(
+            match (is_its_turn || is_suspect)
+                && section < self.inherited_sections
+                && plan.blocks != Blocks::ALL
+            {
+                true => (Blocks::ALL, Plan { is_audited: true, ..plan }),
+                false => (plan.blocks.clone(), plan),
+            },
+        )
     }
 
     async fn write(&self, section: u64, mut plan: Plan, mut parcel: Parcel) -> Result<()> {
@@ -223,7 +284,7 @@ impl Sink for Writer<'_> {
         }
         parcel
             .retain(|&block, data| plan.blocks.contains(block) && (plan.kept_layers > 0 || !data.is_empty()));
-        let (Vault { host, bucket, key }, mut layers) = (self.vault, self.layers_of(section));
+        let (Vault { host, bucket, key, .. }, mut layers) = (self.vault, self.layers_of(section));
         layers.truncate(plan.kept_layers);
         if !parcel.is_empty() {
             let (creator, blocks) = (self.backup.place.identity, parcel.len() as u16);
@@ -253,8 +314,14 @@ impl Sink for Writer<'_> {
 impl Vault {
     /// Clears away what a backup has needed only while it was written. Its name must have been taken.
     pub async fn conclude(&self, backup: &Backup) -> Result<()> {
-        if self.has(backup).await? {
-            return self.unpin(backup.place).await;
+        match self.entry(&backup.name, Presence::Expected).await? {
+            Entry::Live(it) if it == *backup => {
+                return join(self.unpin(backup.place), self.keep_reserve()).await.0;
+            }
+            Entry::Absent => {
+                return Err(Setback::Passing("the bucket does not show the backup's entry".into()));
+            }
+            Entry::Live(_) | Entry::Deleted => {}
         }
         self.delete(&backup.name, Some(backup.place)).await?;
         Err(Setback::Final(refusal!(

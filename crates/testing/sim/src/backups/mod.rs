@@ -1,5 +1,6 @@
 //! Backups, restores and deletions that overlap, while every process dies and the bucket fails.
 
+mod buckets;
 mod disk;
 mod hydration;
 mod site;
@@ -8,6 +9,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use buckets::run_with_bucket_faults;
 pub use disk::{Contents, Disk};
 use futures::FutureExt;
 use futures::future::{FusedFuture, join, join_all};

@@ -50,6 +50,7 @@ impl Site {
             name: Self::TARGET.into(),
             address: Address::Folder("/vault".into()),
             key: BackupKey([7; 32]),
+            identity: Default::default(),
         }
     }
 
@@ -200,11 +201,16 @@ impl Site {
         join(peek, restore).await;
     }
 
+    pub async fn try_verify(&self, backup: &str) -> Result<Shipment> {
+        self.ship(async |request| self.client.verify_backup(request, Self::TARGET, backup).await).await
+    }
+
+    pub async fn try_delete(&self, backup: &str) -> Result<Shipment> {
+        self.ship(async |request| self.client.delete_backup(request, Self::TARGET, backup).await).await
+    }
+
     pub async fn delete(&self, made: &Made) {
-        match self
-            .ship(async |request| self.client.delete_backup(request, Self::TARGET, &made.name).await)
-            .await
-        {
+        match self.try_delete(&made.name).await {
             Err(why) if why.code != ErrorCode::NoSuchBackup => panic!("a deletion has failed: {why}"),
             _ => {}
         }

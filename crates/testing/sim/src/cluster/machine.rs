@@ -161,9 +161,13 @@ impl Cluster {
             gateway: gateway.to_string(),
             nbd: gateway.nbd_address(),
         };
-        let bucket = Rc::new(self.bucket.clone());
-        let running =
-            weir_mover::run(process.host(), config, Rc::new(move |_| Ok(bucket.clone())), Default::default());
+        let bucket = self.bucket.clone();
+        let running = weir_mover::run(
+            process.host(),
+            config,
+            Rc::new(move |_| Ok(Rc::new(bucket.open()))),
+            Default::default(),
+        );
         process.spawn(async { match running.await {} });
     }
 

@@ -8,6 +8,7 @@ use weir_commands::shipments::{BackupKey, Target};
 use weir_host::bucket::{AccessKey, Address};
 use weir_wire::refusal;
 
+use crate::terminal::phrase::count;
 use crate::terminal::{Output, Table};
 
 const USUAL_REGION: &str = "us-east-1";
@@ -102,7 +103,7 @@ impl Add {
                 self.key_file.display()
             )
         })?;
-        Ok(Target { name: self.name, address, key })
+        Ok(Target { name: self.name, address, key, identity: Default::default() })
     }
 }
 
@@ -111,9 +112,16 @@ impl Command {
         match self {
             Self::Add(add) => {
                 let added = client.changing(client.add_target(add.target()?)).await?;
+                // A mistyped prefix is a place without backups.
+                let contents = match client.page_of_backups(&added.name, None, None).await {
+                    Ok((page, _)) if page.is_empty() => " It has no backups yet.".into(),
+                    Ok((page, None)) => format!(" It has {}.", count(page.len(), "backup")),
+                    Ok((page, Some(_))) => format!(" It has over {}.", count(page.len(), "backup")),
+                    Err(_) => String::new(),
+                };
                 output.show(&added, || {
                     format!(
-                        "Added {}, which is {}. Keep a copy of its key outside this cluster.",
+                        "Added {}, which is {}.{contents} Keep a copy of its key outside this cluster.",
                         added.name, added.url
                     )
                 })

@@ -64,10 +64,12 @@ fn a_folder_keeps_the_contract_and_is_not_made_where_it_is_missing() {
     let folder = TempDir::new().unwrap();
     let at = |name: &str| Address::Folder(folder.path().join(name).to_str().unwrap().into());
     with_bucket(&at(""), weir_buckets::REQUEST_TIMEOUT, keeps_its_contract);
-    assert!(
-        weir_buckets::opener(Duration::ZERO).unwrap()(&at("absent")).is_err()
-            && !folder.path().join("absent").exists()
-    );
+    with_bucket(&at("absent"), weir_buckets::REQUEST_TIMEOUT, async |bucket| {
+        assert!(
+            bucket.get("one".into()).await.is_err() && bucket.put("one".into(), "abc".into()).await.is_err()
+        );
+    });
+    assert!(!folder.path().join("absent").exists());
 }
 
 #[test]
@@ -96,7 +98,58 @@ fn a_request_without_an_answer_is_made_again_and_a_silent_or_refusing_server_is_
         secret.clear();
     }
     with_bucket(&address, weir_buckets::REQUEST_TIMEOUT, async |bucket| {
-        assert!(bucket.get("two".into()).await.unwrap_err().0.contains("403"));
+        assert!(bucket.get("two".into()).await.unwrap_err().to_string().contains("403"));
         assert!(bucket.list("none".into()).await.is_err());
+    });
+}
+
+#[test]
+fn a_folder_goes_on_using_the_place_that_it_has_opened_and_never_leaves_a_file_out_of_a_list() {
+    let folder = TempDir::new().unwrap();
+    let [path, share] = ["vault", "share"].map(|it| folder.path().join(it));
+    std::fs::create_dir(&path).unwrap();
+    with_bucket(
+        &Address::Folder(path.to_str().unwrap().into()),
+        weir_buckets::REQUEST_TIMEOUT,
+        async |bucket| {
+            bucket.put("a/one".into(), "abc".into()).await.unwrap();
+            std::fs::rename(&path, &share).and_then(|()| std::fs::create_dir(&path)).unwrap();
+            bucket.put("a/two".into(), "abc".into()).await.unwrap();
+            assert!(share.join("a/two").exists() && !path.join("a").exists());
+            // Every look at a link to itself fails.
+            std::os::unix::fs::symlink("three", share.join("a/three")).unwrap();
+            assert!(bucket.list("a".into()).await.is_err());
+        },
+    );
+}
+
+#[test]
+fn a_folder_that_hangs_gives_errors_and_holds_up_no_other() {
+    let folders = [(); 2].map(|()| TempDir::new().unwrap());
+    // To open a pipe waits until somebody writes to it.
+    assert!(
+        std::process::Command::new("mkfifo").arg(folders[0].path().join("one")).status().unwrap().success()
+    );
+    let open = weir_buckets::opener(Duration::from_secs(2)).unwrap();
+    let [hung, sound] =
+        folders.each_ref().map(|it| open(&Address::Folder(it.path().to_str().unwrap().into())).unwrap());
+    weir_linux::run(async |_| {
+        let answers = join_all((0..5000).map(|_| hung.get("one".into()))).await;
+        assert!(answers.into_iter().all(|it| it.unwrap_err().to_string().contains("no answer")));
+        assert_eq!(surely(|| sound.get("one".into())).await, None);
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_404_that_is_not_the_server_s_own_word_for_a_missing_object_is_an_error() {
+    let s3 = S3::start();
+    with_bucket(&s3.address(), weir_buckets::REQUEST_TIMEOUT, async |bucket| {
+        surely(|| bucket.put("one".into(), "abc".into())).await;
+        s3.faults.lacks_route.store(true, Relaxed);
+        assert!(
+            bucket.get("one".into()).await.is_err() && bucket.get_part("one".into(), 0..1).await.is_err()
+        );
+        assert!(bucket.delete("one".into()).await.is_err());
     });
 }

@@ -4,8 +4,8 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{io, thread};
 
 use tempfile::TempDir;
@@ -21,6 +21,8 @@ pub struct Faults {
     pub period: AtomicU64,
     /// The next so many requests get no answer.
     pub silences: AtomicU64,
+    /// The proxy answers everything with a 404 of its own.
+    pub lacks_route: AtomicBool,
     pub requests: AtomicU64,
     /// How many have asked for a later page of a list.
     pub later_pages: AtomicU64,
@@ -102,6 +104,9 @@ fn relay(mut client: TcpStream, server: &str, faults: &Faults) -> io::Result<()>
     faults.later_pages.fetch_add(head.contains("continuation-token").into(), Relaxed);
     if faults.silences.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
         return io::copy(&mut reader, &mut io::sink()).map(drop);
+    }
+    if faults.lacks_route.load(Relaxed) {
+        return client.write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
     }
     let turn = faults.requests.fetch_add(1, Relaxed).checked_rem(faults.period.load(Relaxed));
     if turn == Some(0) {

@@ -152,6 +152,8 @@ codes! {
         BackupOverdue = "backup_overdue",
         /// A volume's last backup to a target has failed.
         BackupFailed = "backup_failed",
+        /// A restore or a verification has found a backup damaged, and its volume has had no sound one since.
+        BackupDamaged = "backup_damaged",
         /// The newest state that both sites of a mirror have is older than its RPO.
         MirrorOverdue = "mirror_overdue",
         /// Both sites of a mirror take writes, or neither does.

@@ -204,7 +204,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             list_in_scope(dispatcher, to, |state, scope| state.list_schedules(&scope, call.from))
         }
         AdminCall::AddTarget(call, to) => answer(dispatcher, to, |state| state.add_target(call.target)),
-        AdminCall::RemoveTarget(call, to) => answer(dispatcher, to, |state| state.remove_target(&call.name)),
+        AdminCall::RemoveTarget(call, to) => answer(dispatcher, to, |state| state.remove_target(&call)),
         AdminCall::ListTargets(_, to) => list(dispatcher, to, |state| state.list_targets()),
         AdminCall::StartShipment(call, to) => dispatcher.answer(to, |leader| start_shipment(leader, call)),
         AdminCall::StartBackups(call, to) => {
@@ -222,9 +222,8 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::Inquire(it, to) => dispatcher.answer_query(to, |leader| {
             inquire(leader, it.number, move |state| state.inquire_at(it.number, &it.target, &it.selection))
         }),
-        AdminCall::TryTarget(it, to) => dispatcher.answer_query(to, |leader| {
-            inquire(leader, it.number, move |state| state.inquire(it.number, &it.target, None))
-        }),
+        AdminCall::TryTarget(it, to) => dispatcher
+            .answer_query(to, |leader| inquire(leader, it.number, move |state| state.try_target(&it))),
         AdminCall::InspectForeign(it, to) => dispatcher
             .answer_query(to, |leader| inquire(leader, it.number, move |state| state.inspect_foreign(&it))),
         AdminCall::PinBackup(it, to) => dispatcher

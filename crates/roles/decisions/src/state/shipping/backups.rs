@@ -38,7 +38,9 @@ impl ControllerState {
                 self.backup_job_mut(id).is_base = true;
             } else if job.is_begun {
                 // This also stops a mover that is still at it from finishing it.
-                self.delete_backup(gate, &target, job.name.clone(), backup.place);
+                let clearing = self.delete_backup(gate, &target, job.name.clone(), backup.place);
+                self.shipping.record_mut(clearing).may_be_whole = self.shipping.records[&id].may_be_whole;
+                self.save_shipment(clearing);
             }
         }
         if job.is_scheduled {
@@ -46,9 +48,16 @@ impl ControllerState {
         }
     }
 
-    pub(super) fn delete_backup(&mut self, gate: Gate<11>, target: &str, name: String, place: Place) {
+    pub(super) fn delete_backup(
+        &mut self,
+        gate: Gate<11>,
+        target: &str,
+        name: String,
+        place: Place,
+    ) -> ShipmentId {
         let id = ShipmentId(self.cx.rng.random());
         self.add_shipment(gate, id, target.into(), Job::Delete { name, place: Some(place) });
+        id
     }
 
     pub(super) fn give_up_bases(&mut self, target: &str, which: impl Fn(&BackupJob) -> bool) {

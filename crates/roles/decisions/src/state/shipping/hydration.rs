@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use weir_commands::shipments::hydration::{
-    FindOwner, Foreign, HydrationWork, InspectForeign, Location, Owner, PinBackup, Source, StartImport,
-    pin_of,
+    FindOwner, Foreign, HydrationWork, InspectForeign, Location, Owner, Source, StartImport,
 };
 use weir_commands::shipments::{Found, Question, ShipmentId, ShipmentReport};
 use weir_core::compat::Added;
@@ -31,34 +30,6 @@ impl ControllerState {
         match self.ask_mover(call.number, Question::Foreign(call.url.clone()))? {
             Some(Found::Foreign(it)) => Ok(Some(it)),
             _ => Ok(None),
-        }
-    }
-
-    /// Returns `None` until a mover has answered. A restore whose backup cannot be pinned ends.
-    pub fn pin_backup(&mut self, PinBackup { number, id, .. }: PinBackup) -> Result<Option<()>, AdminError> {
-        self.gate_of_shipping()?;
-        let unknown = || refusal!(NoSuchShipment, "there is no instant restore {id}");
-        let record = self.shipping.records.get(&id).ok_or_else(unknown)?;
-        let Some(job @ HydrationJob { source: Source::Backup(backup), .. }) = record.hydration_job() else {
-            return Err(unknown());
-        };
-        record.end.clone().transpose()?;
-        if job.is_pinned {
-            return Ok(Some(()));
-        }
-        let question = Question::Pin(self.shipping.target(&record.target)?.clone(), backup.clone(), id);
-        let pinned = Job::Hydrate(Box::new(HydrationJob { is_pinned: true, ..job.clone() }));
-        match self.ask_mover(number, question) {
-            Ok(Some(Found::Pinned)) => {
-                self.shipping.record_mut(id).job = pinned;
-                self.save_shipment(id);
-                Ok(Some(()))
-            }
-            Err(why) if !why.class.is_worth_retrying() => {
-                self.end_shipment(id, Err(why.clone()));
-                Err(why)
-            }
-            unanswered => unanswered.map(|_| None),
         }
     }
 
@@ -168,7 +139,7 @@ impl ControllerState {
         let job = record.hydration_job()?;
         let info = &self.hydrating_volume(job)?.info;
         Some(HydrationWork {
-            id,
+            id: self.pin_of_reader(id)?,
             source: job.source.clone(),
             target: self.shipping.target(&record.target).ok().cloned(),
             volume: info.id,
@@ -193,11 +164,7 @@ impl ControllerState {
 
     pub(super) fn end_hydration(&mut self, id: ShipmentId, is_whole: bool) {
         let record = &self.shipping.records[&id];
-        let Some(&HydrationJob { id: volume, ref source, .. }) = record.hydration_job() else { return };
-        if let Source::Backup(backup) = source {
-            let (gate, target, (name, place)) = (record.gate, record.target.clone(), pin_of(id, backup));
-            self.delete_backup(gate, &target, name, place);
-        }
+        let Some(&HydrationJob { id: volume, .. }) = record.hydration_job() else { return };
         let is_hydrating =
             |&id: &_| self.volumes.get(id).is_some_and(|it| it.record.info.hydration.get().is_some());
         let Some(volume) = volume.filter(is_hydrating) else { return };

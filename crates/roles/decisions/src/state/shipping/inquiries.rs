@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_commands::mirrors::MirrorId;
-use weir_commands::shipments::{ClaimShipments, Finding, Found, Question, Selection, Target};
+use weir_commands::shipments::{ClaimShipments, Finding, Found, Question, Selection};
 use weir_host::Instant;
 use weir_wire::{AdminError, refusal};
 
@@ -33,18 +33,16 @@ impl ControllerState {
         selection: &Selection,
     ) -> Result<Option<Finding>, AdminError> {
         selection.check()?;
-        self.inquire(number, &self.shipping.target(target)?.clone(), Some(selection))
+        let target = self.shipping.target(target)?.clone();
+        self.ask_about_bucket(number, Question::Bucket(target, Some(selection.clone())))
     }
 
-    /// Without a `selection`, the target is tried.
-    pub fn inquire(
+    pub(super) fn ask_about_bucket(
         &mut self,
         number: u64,
-        target: &Target,
-        selection: Option<&Selection>,
+        question: Question,
     ) -> Result<Option<Finding>, AdminError> {
-        target.check()?;
-        match self.ask_mover(number, Question::Bucket(target.clone(), selection.cloned()))? {
+        match self.ask_mover(number, question)? {
             Some(Found::Bucket(finding)) => Ok(Some(finding)),
             _ => Ok(None),
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use weir_commands::shipments::hydration::pinned_by;
 use weir_commands::shipments::{
     Assignment, BucketWork, ClaimShipments, Orders, Report, Setback, ShipmentId, Work,
 };
@@ -82,9 +83,14 @@ impl ControllerState {
             job.shipped_bytes = job.shipped_bytes.saturating_add(read_bytes);
         }
         let progress = self.shipping.under_way.get_mut(&id).expect("a lease ends with its shipment");
-        progress.fault.clone_from(&report.fault);
+        let earlier_fault = std::mem::replace(&mut progress.fault, report.fault.clone());
         if report.done_bytes > progress.done_bytes {
             (progress.done_bytes, progress.setback) = (report.done_bytes, None);
+        }
+        if let Some(why) =
+            report.fault.as_ref().filter(|it| earlier_fault.is_none_or(|was| was.code != it.code))
+        {
+            self.note_damage(id, why);
         }
         if report.saved_bytes > self.shipping.records[&id].saved_bytes {
             self.shipping.record_mut(id).saved_bytes = report.saved_bytes;
@@ -190,7 +196,8 @@ impl ControllerState {
         if record.hydration_job().is_some() {
             return self.work_of_hydration(id).map(Work::Hydrate);
         }
-        let (from_bytes, target) = (record.saved_bytes, self.shipping.target(&record.target).ok()?.clone());
+        let (from_bytes, pin, target) =
+            (record.saved_bytes, record.pin, self.shipping.target(&record.target).ok()?.clone());
         let work = match record.job.clone() {
             Job::BackUp(job) => {
                 let base = self.base_for_mover(&job);
@@ -205,14 +212,22 @@ impl ControllerState {
                     export: self.attach_mover(id, volume?, mover)?,
                     copies,
                     from_bytes,
+                    pin,
                 }
             }
-            Job::Verify(backup) => BucketWork::Verify { backup, from_bytes },
+            Job::Verify(backup) => BucketWork::Verify { backup, from_bytes, pin },
             Job::Delete { name, place } => {
                 let mut others = self.shipping.unended_to(&record.target);
-                let is_needed =
-                    others.any(|it| !matches!(it.job, Job::Delete { .. }) && it.backup_name() == name);
-                (!is_needed).then_some(BucketWork::Delete { name, place })?
+                // It waits for a pin's release too, so that the room is free when it ends.
+                let is_needed = others.any(|it| match &it.job {
+                    Job::Delete { name: pin, .. } => pinned_by(pin) == Some(&name),
+                    _ => it.backup_name() == name,
+                });
+                (!is_needed).then_some(BucketWork::Delete {
+                    name,
+                    place,
+                    spares_whole: record.may_be_whole,
+                })?
             }
             Job::Copy(_) | Job::Hydrate(_) => return None,
         };

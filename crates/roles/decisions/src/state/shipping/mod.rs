@@ -8,6 +8,7 @@ mod bases;
 mod closed;
 mod copies;
 mod cuts;
+mod damage;
 mod hydration;
 mod inquiries;
 mod leases;
@@ -16,11 +17,13 @@ mod memory;
 mod mirrors;
 mod moves;
 mod pace;
+mod pins;
 mod remotes;
 mod reports;
 mod restores;
 mod schedules;
 mod soundness;
+mod targets;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -31,7 +34,6 @@ use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment,
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_host::Instant;
-use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
 
 use self::locks::{Shelf, unlock};
@@ -40,7 +42,6 @@ use crate::keys::Keys;
 use crate::records::{BackupScheduleRecord, Job, Key, ShipmentRecord, ShippingRecords};
 
 const CANCELLED: &str = "it has been cancelled";
-const MAX_TARGETS: usize = 64;
 /// A command is refused while this many have not ended.
 const MAX_UNDER_WAY: usize = 16_384;
 /// A tick visits this many shipments, and as many schedules.
@@ -52,6 +53,8 @@ const SAVE_CLOCK_WITHIN: Duration = Duration::from_secs(10);
 pub struct Shipping {
     remotes: BTreeMap<String, (Shelf, Remote)>,
     targets: BTreeMap<String, (Shelf, Target)>,
+    unidentified: targets::Unidentified,
+    looks: damage::Looks,
     /// Each has the number in its record's key.
     schedules: BTreeMap<(VolumeId, String), (u64, BackupScheduleRecord)>,
     records: BTreeMap<ShipmentId, ShipmentRecord>,
@@ -150,39 +153,6 @@ impl ControllerState {
         self.cell.check_store(self.cx.now).map(|()| gate)
     }
 
-    pub fn add_target(&mut self, target: Target) -> Result<(), AdminError> {
-        let (gate, name) = (self.gate_of_shipping()?, target.name.clone());
-        target.check()?;
-        let is_same_place = |old: &Address| old.to_string() == target.address.to_string();
-        match self.shipping.targets.get(&name) {
-            Some((_, old)) if old.key != target.key || !is_same_place(&old.address) => {
-                Err(refusal!(NameTaken, "target '{name}' exists, with another URL or key"))
-            }
-            None if self.shipping.targets.len() >= MAX_TARGETS => {
-                Err(refusal!(LimitReached, "there are {MAX_TARGETS} targets already"))
-            }
-            _ => self.store_target(gate, target),
-        }
-    }
-
-    pub fn remove_target(&mut self, name: &str) -> Result<(), AdminError> {
-        self.gate_of_shipping()?;
-        let schedules = self.shipping.schedules.keys().filter(|(_, target)| target == name).count();
-        let shipments = self.shipping.unended_to(name).count();
-        if schedules + shipments > 0 {
-            return Err(refusal!(
-                TargetInUse,
-                "target '{name}' is in use (schedules: {schedules}, shipments: {shipments}): see `weir backup \
-                 schedules` and `weir backup shipments`"
-            ));
-        }
-        self.give_up_bases(name, |_| true);
-        if let Some((shelf, _)) = self.shipping.targets.remove(name) {
-            self.clear_shelf(Key::Target, shelf);
-        }
-        Ok(())
-    }
-
     pub fn start_shipment(&mut self, call: StartShipment) -> Result<ShipmentReport, AdminError> {
         let (gate, StartShipment { id, target, order, .. }) = (self.gate_of_shipping()?, call);
         if self.is_remembered(id) {
@@ -221,10 +191,22 @@ impl ControllerState {
 
     fn add_shipment(&mut self, gate: Gate<11>, id: ShipmentId, target: String, job: Job) {
         self.free_identifier(id);
-        let (since, (saved_bytes, end, ended_unix_seconds)) =
+        let (since, (pin, damage_seen, may_be_whole, saved_bytes, end, ended_unix_seconds)) =
             (self.clock.read(self.cx.now), Default::default());
-        self.shipping
-            .insert(id, ShipmentRecord { gate, target, job, since, saved_bytes, end, ended_unix_seconds });
+        let mut record = ShipmentRecord {
+            gate,
+            target,
+            job,
+            pin,
+            damage_seen,
+            may_be_whole,
+            since,
+            saved_bytes,
+            end,
+            ended_unix_seconds,
+        };
+        self.draw_pin(&mut record);
+        self.shipping.insert(id, record);
         self.save_shipment(id);
         self.tell_movers();
     }
@@ -267,13 +249,18 @@ impl ControllerState {
             tracing::info!(shipment = %id, backup, failure, "a shipment has ended");
         }
         (record.end, record.ended_unix_seconds) = (Some(outcome.clone()), ended_unix_seconds);
-        match record.job {
+        match &outcome {
+            Ok(()) => self.note_soundness(id),
+            Err(why) => self.note_damage(id, why),
+        }
+        match self.shipping.records[&id].job {
             Job::BackUp(_) => self.end_backup(id, began, outcome),
             Job::Restore { id: Some(volume), .. } => self.end_restore(volume, outcome.is_ok()),
             Job::Copy(_) => self.end_copy(id),
             Job::Hydrate(_) => self.end_hydration(id, outcome.is_ok()),
             _ => {}
         }
+        self.release_pin(id);
         self.save_shipment(id);
         self.tell_movers();
     }
@@ -283,6 +270,8 @@ impl ControllerState {
         self.shipping.unix_seconds = unix_seconds;
         let Some(gate) = self.gate_of_shipping().ok().filter(|_| self.takes_commands()) else { return };
         self.lock_clear_ones(gate);
+        self.identify_targets(gate);
+        self.look_for_sound_backups();
         self.watch_movers();
         self.watch_inquiries();
         if !self.shipping.schedules.is_empty() || !self.shipping.records.is_empty() {
@@ -310,7 +299,7 @@ impl ControllerState {
             if let Err(why) = self.check_can_fill(id, age).and_then(|()| self.check_can_back_up(id)) {
                 self.end_shipment(id, Err(why));
             }
-        } else if self.drop_needless_snapshot(id) && self.may_forget(id) {
+        } else if !self.watch_damage(id) && self.drop_needless_snapshot(id) && self.may_forget(id) {
             self.forget_shipment(id);
         }
     }

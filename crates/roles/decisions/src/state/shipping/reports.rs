@@ -39,8 +39,12 @@ impl ControllerState {
     }
 
     pub fn list_shipments(&self, ListShipments { from, most, .. }: ListShipments) -> Vec<ShipmentReport> {
-        let known =
-            self.shipping.records.range(from..).map(|(&id, _)| id).filter(|&id| self.is_remembered(id));
+        let known = self
+            .shipping
+            .records
+            .range(from..)
+            .map(|(&id, _)| id)
+            .filter(|&id| self.is_remembered(id) && !self.is_quiet_release(id));
         known.take(PER_PAGE.min(most as usize)).map(|id| self.report_on_shipment(id)).collect()
     }
 
@@ -164,7 +168,9 @@ impl ControllerState {
     }
 
     pub(in crate::state) fn backups_report(&self) -> BackupsReport {
-        let (movers, shipments) = (self.shipping.movers.len() as u64, self.shipping.under_way.len() as u64);
+        let shipments =
+            self.shipping.under_way.keys().filter(|&&id| !self.is_quiet_release(id)).count() as u64;
+        let movers = self.shipping.movers.len() as u64;
         self.live_backup_schedules().fold(
             BackupsReport { movers, shipments, ..Default::default() },
             |sum, it| {
@@ -183,6 +189,7 @@ impl ControllerState {
     pub(in crate::state) fn backup_warnings(&self) -> Vec<Warning> {
         let mut warnings = Vec::from_iter(self.hydration_warning());
         warnings.extend(self.failed_backups_warning());
+        warnings.extend(self.damage_warning());
         let mut overdue = self.live_backup_schedules().filter(|it| self.is_overdue(it));
         if let Some(it) = overdue.find_map(|it| self.report_on_backup_schedule(it)) {
             let (why, minutes) = (it.failure.as_deref().unwrap_or("it is under way"), it.age_seconds / 60);

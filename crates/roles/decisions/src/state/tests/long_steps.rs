@@ -471,7 +471,14 @@ fn three_thousand_backups_that_are_due_at_once_are_made_a_few_at_a_time() {
     let (mut rig, gate) = (Rig::new(&[32 << 10; 4]), Gate::early());
     let (gateway, plan) = (rig.join("g0"), Some(Plan { every_seconds: 3600, keep: 1 }));
     let address = weir_host::bucket::Address::Folder("/vault".into());
-    rig.cell.add_target(Target { name: "vault".into(), address, key: BackupKey([0; 32]) }).unwrap();
+    rig.cell
+        .add_target(Target {
+            name: "vault".into(),
+            address,
+            key: BackupKey([0; 32]),
+            identity: Default::default(),
+        })
+        .unwrap();
     let mut owned = BTreeMap::new();
     for nth in 0..3000 {
         let volume = rig.create(&format!("v{nth}"), copies(2)).unwrap();

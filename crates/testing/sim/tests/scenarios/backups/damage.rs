@@ -1,27 +1,32 @@
 //! Objects that are damaged, missing or another's.
 
 use bytes::Bytes;
+use weir_admin::backups::Restore;
 use weir_admin::snapshots::Take;
 use weir_commands::shipments::{BackupKey, Target};
 use weir_commands::volumes::AttachMode;
+use weir_core::CellId;
+use weir_host::bucket::Address;
+use weir_sim::Shape;
 use weir_sim::backups::{Contents, Site};
 use weir_wire::{ErrorCode, WarningCode};
+use weir_world::BucketFaults;
 
 use super::{MIB, back_up, paths_with, with_disk, write};
+use crate::SECOND;
 
 fn verify(site: &Site, name: &str) -> Result<(), ErrorCode> {
-    let verification =
-        site.ship(async |request| site.client.verify_backup(request, Site::TARGET, name).await);
-    site.cluster.wait("a verification", verification).map(drop).map_err(|why| why.code)
+    site.cluster.wait("a verification", site.try_verify(name)).map(drop).map_err(|why| why.code)
 }
 
 #[test]
 fn any_harm_to_any_object_of_a_backup_gives_an_error() {
     let (site, disk) = with_disk(1);
     let (cluster, made) = (&site.cluster, back_up(&site, &disk));
-    let objects = cluster.bucket.objects();
-    assert!(objects.len() >= 6);
-    for (nth, (path, object)) in objects.iter().filter(|(path, _)| *path != "weir").enumerate() {
+    let mut objects = cluster.bucket.objects();
+    objects.retain(|path, _| path.starts_with("backups/") || path.starts_with("families/"));
+    assert!(objects.len() >= 5);
+    for (nth, (path, object)) in objects.iter().enumerate() {
         let flipped =
             |at: usize| Bytes::from_iter(object.iter().enumerate().map(|(i, byte)| byte ^ u8::from(i == at)));
         let foreign = objects.values().find(|other| *other != object).cloned();
@@ -132,7 +137,9 @@ fn another_key_or_a_bucket_that_has_lost_its_label_is_refused() {
     let (site, disk) = with_disk(1);
     let Site { cluster, client } = &site;
     back_up(&site, &disk);
-    let guess = Target { name: "guess".into(), key: BackupKey([8; 32]), ..Site::target() };
+    // The simulator's bucket is at every address, and the cell does not know this one.
+    let address = Address::Folder("/same".into());
+    let guess = Target { name: "guess".into(), address, key: BackupKey([8; 32]), ..Site::target() };
     let add = || cluster.wait("a target", client.add_target(guess.clone())).unwrap_err().code;
     assert_eq!(add(), ErrorCode::WrongBucket);
     cluster.bucket.tamper("weir", None);
@@ -141,4 +148,73 @@ fn another_key_or_a_bucket_that_has_lost_its_label_is_refused() {
         cluster.wait("a list", client.list_backups(Site::TARGET, None)).unwrap_err().code,
         ErrorCode::BucketUnavailable
     );
+}
+
+fn rot(site: &Site, part: &str) {
+    let (bucket, path) = (&site.cluster.bucket, &paths_with(site, part)[0]);
+    bucket.tamper(path, Some(bucket.objects()[path].iter().map(|byte| !byte).collect()));
+}
+
+#[test]
+fn damage_that_has_been_seen_is_inherited_by_no_volume_and_status_warns_until_there_is_a_sound_backup() {
+    let (site, disk) = with_disk(1);
+    [0, 16 * MIB, 33 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 8192));
+    let (cluster, clone) = (&site.cluster, site.clones_of(&disk, &["clone"]).remove(0));
+    let first = back_up(&site, &disk);
+    back_up(&site, &clone);
+    rot(&site, "/1-");
+    assert_eq!(verify(&site, &first.name), Err(ErrorCode::BackupDamaged));
+    // Nobody sees this one, but where one pack has rotted, others may have.
+    rot(&site, "/2-");
+    cluster.restart(weir_sim::Machine::Controller(0));
+    cluster.world.run_for(4000 * SECOND);
+
+    let packs = paths_with(&site, "/packs/").len();
+    site.check(&back_up(&site, &clone));
+    assert_eq!(paths_with(&site, "/packs/").len(), packs + 2, "the sound section is no longer shared");
+    assert!(cluster.status().warning(WarningCode::BackupDamaged).unwrap().message.contains(&first.name));
+    site.check(&back_up(&site, &disk));
+    assert!(!cluster.status().warns(WarningCode::BackupDamaged));
+}
+
+#[test]
+fn damage_that_a_restore_or_a_hydration_sees_in_another_cell_is_not_inherited_either() {
+    for is_instant in [false, true] {
+        let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
+        let (Site { cluster, client }, disk) =
+            (&site, site.create_in(Some(CellId(0)), "disk", 40 * MIB, false));
+        [0, 16 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 8192));
+        let name = back_up(&site, &disk).name;
+        rot(&site, "/1-");
+        let restore = || Restore { is_instant, cell: Some(CellId(1)), ..Site::restoring(&name, "new") };
+        let failure =
+            cluster.wait("a restore", site.ship(async |it| client.restore_backup(it, restore()).await));
+        assert_eq!(failure.unwrap_err().code, ErrorCode::BackupDamaged);
+        cluster.world.run_for(60 * SECOND);
+        let warns = || cluster.wait("status", client.status()).unwrap().warns(WarningCode::BackupDamaged);
+        assert!(warns());
+        site.check(&back_up(&site, &disk));
+        cluster.wait_until("the warning to go", || !warns());
+    }
+}
+
+#[test]
+fn damage_in_a_bucket_that_takes_no_mark_is_not_inherited_by_its_volume() {
+    let (site, disk) = with_disk(1);
+    let name = back_up(&site, &disk).name;
+    rot(&site, "/1-");
+    site.cluster.bucket.set_faults(BucketFaults { is_read_only: true, ..Default::default() });
+    assert_eq!(verify(&site, &name), Err(ErrorCode::BackupDamaged));
+    site.cluster.bucket.set_faults(BucketFaults::default());
+    site.check(&back_up(&site, &disk));
+}
+
+#[test]
+fn a_pack_that_gives_an_error_for_good_is_damaged_and_holds_up_no_backup() {
+    let (site, disk) = with_disk(1);
+    let first = back_up(&site, &disk);
+    let unreadable = paths_with(&site, "/1-").into_iter().collect();
+    site.cluster.bucket.set_faults(BucketFaults { unreadable, ..Default::default() });
+    site.check(&(0..32).map(|_| back_up(&site, &disk)).last().unwrap());
+    assert_eq!(verify(&site, &first.name), Err(ErrorCode::BackupDamaged));
 }

@@ -8,8 +8,10 @@ mod increments;
 mod keys;
 mod kills;
 mod pace;
+mod proof;
 mod requests;
 mod schedules;
+mod targets;
 
 use weir_admin::backups::Shipment;
 use weir_sim::Shape;

@@ -98,7 +98,14 @@ fn a_move_that_is_refused_at_its_last_step_leaves_the_volume_as_it_was() {
     let (site, disk) = departed_with_backup_schedule();
     let gate = weir_core::compat::Gate::early();
     site.cluster
-        .ask_cell(1, &weir_commands::shipments::RemoveTarget { gate, name: Site::TARGET.into() })
+        .ask_cell(
+            1,
+            &weir_commands::shipments::RemoveTarget {
+                gate,
+                name: Site::TARGET.into(),
+                is_trial: Default::default(),
+            },
+        )
         .unwrap();
     site.cluster.heal();
     site.check_has_only(&["v"]);
