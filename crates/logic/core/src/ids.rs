@@ -96,12 +96,20 @@ impl ExtentNumber {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VolumeId {
     pub cell: CellId,
-    pub serial: u32,
+    /// A cell never gives one twice. Those above `u32::MAX` need version 12, and the others are stored as they always were.
+    #[serde(with = "crate::compat::widened")]
+    pub serial: u64,
 }
 
 impl VolumeId {
     /// No volume is given this identifier.
-    pub const NOBODY: Self = Self { cell: CellId(u16::MAX), serial: u32::MAX };
+    pub const NOBODY: Self = Self { cell: CellId(u16::MAX), serial: u32::MAX as u64 };
+
+    /// Returns what a slot's tag has of it. That only checks a slot that has been found by other means, so volumes may share it.
+    #[inline]
+    pub fn in_tag(self) -> [u8; 4] {
+        (self.serial as u32).to_le_bytes()
+    }
 }
 
 impl fmt::Display for VolumeId {

@@ -69,7 +69,7 @@ impl Record {
         };
         let mut tag = [0; TAG_BYTES];
         tag[..8].copy_from_slice(&(u64::from(kind) | first << 4 | argument << 40).to_le_bytes());
-        tag[8..].copy_from_slice(&volume.serial.to_le_bytes());
+        tag[8..].copy_from_slice(&volume.in_tag());
         slot::push(slots, block, tag);
     }
 
@@ -85,7 +85,7 @@ impl Record {
         let word = u64::from_le_bytes(*word);
         let (first, argument) = ((word >> 4) % (1 << 36), word >> 40);
         match kind::of(tag) {
-            _ if owner != volume.serial.to_le_bytes() => None,
+            _ if owner != volume.in_tag() => None,
             kind::BLOCK => Some(Record::Block(first)),
             kind::TRIM if argument < MAX_TRIM_BLOCKS => Some(Record::Trim(first..first + argument + 1)),
             kind::PAGES => Some(Record::Pages),

@@ -214,7 +214,7 @@ pub struct Unsettled {
 /// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], and for any [`ChangeTenant`] or
 /// [`GrowAdmitted`] before that, until the next volume list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Permit(pub u32);
+pub struct Permit(#[serde(with = "weir_core::compat::widened")] pub u64);
 
 /// Applies the directory's changes to a cell. If the call is refused, a part of it may have been done all the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]

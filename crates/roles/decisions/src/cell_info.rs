@@ -381,9 +381,9 @@ impl CellInfo {
         count: usize,
     ) -> Result<impl Iterator<Item = VolumeId> + use<>, AdminError> {
         let (cell, first) = (self.record.id, self.record.next_volume);
-        let end = u32::try_from(count).ok().and_then(|count| first.checked_add(count));
-        self.record.next_volume =
-            end.ok_or(refusal!(LimitReached, "the cell has run out of volume numbers"))?;
+        let used_up =
+            || refusal!(LimitReached, "the cell has run out of volume numbers: see `weir upgrade finish`");
+        self.record.next_volume = self.record.next_volume_after(count as u64).ok_or_else(used_up)?;
         self.save(cx);
         let ids = (first..self.record.next_volume).map(move |serial| VolumeId { cell, serial });
         self.new_ids.extend(ids.clone());

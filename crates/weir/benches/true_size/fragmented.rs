@@ -59,11 +59,11 @@ impl Fragmented {
 
     /// The extent's copies are numbered from this.
     pub fn first_piece(volume: VolumeId, extent: ExtentNumber) -> u64 {
-        FIRST_PIECE + (u64::from(volume.serial) << 24) + (extent.0 << 2)
+        FIRST_PIECE + (volume.serial << 24) + (extent.0 << 2)
     }
 
     pub fn push_slot(&self, slots: &mut BytesMut, piece: PieceId, slot: u32) {
-        let volume = VolumeId { serial: ((piece.0 - FIRST_PIECE) >> 24) as u32, ..VolumeId::default() };
+        let volume = VolumeId { serial: (piece.0 - FIRST_PIECE) >> 24, ..VolumeId::default() };
         let extent = (piece.0 % (1 << 24)) >> 2;
         if extent == self.last().0 {
             let block = self.summary.chunks(BLOCK_BYTES).nth(slot as usize).unwrap_or_default();

@@ -85,7 +85,7 @@ pub fn run(load: &Load, cache_blocks: u64) -> Score {
 }
 
 fn id_of(volume: u32) -> VolumeId {
-    VolumeId { serial: volume, ..VolumeId::default() }
+    VolumeId { serial: volume.into(), ..VolumeId::default() }
 }
 
 impl Cluster {

@@ -128,7 +128,7 @@ impl ReadCounts {
             mixed ^ mixed >> 31
         };
         let (row, nth) = (granule / NEIGHBOURS as u64, granule as u32 % NEIGHBOURS as u32);
-        let hash = mix(row ^ mix(u64::from(volume.cell.0) << 32 | u64::from(volume.serial)));
+        let hash = mix(row ^ mix((u64::from(volume.cell.0) << 32) ^ volume.serial));
         let fingerprint = hash as u32 >> COUNT_BITS & !(NEIGHBOURS as u32 - 1) | nth;
         ((((hash >> 32) * self.sets.len() as u64) >> 32) as usize, fingerprint)
     }

@@ -9,6 +9,7 @@
 
 mod additions;
 mod codec;
+pub mod widened;
 
 use std::fmt;
 

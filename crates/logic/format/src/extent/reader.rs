@@ -14,7 +14,7 @@ pub(super) fn tag(extent: ExtentId, slot: u32) -> Tag {
     let word = u64::from(kind::COLD) | (extent.number.0 % (1 << 36)) << 4 | u64::from(slot) << 40;
     let mut tag = [0; TAG_BYTES];
     tag[..8].copy_from_slice(&word.to_le_bytes());
-    tag[8..].copy_from_slice(&extent.volume.serial.to_le_bytes());
+    tag[8..].copy_from_slice(&extent.volume.in_tag());
     tag
 }
 

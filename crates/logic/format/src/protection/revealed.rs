@@ -68,8 +68,7 @@ impl Revealed {
 
     /// Returns a plain copy of a slot for an extent of `volume`, which its tag then names.
     pub fn copy_for(&self, nth: u32, volume: VolumeId) -> Bytes {
-        let (mut copy, mut tag, serial) =
-            (BytesMut::from(self.stored(nth)), self.tag(nth), volume.serial.to_le_bytes());
+        let (mut copy, mut tag, serial) = (BytesMut::from(self.stored(nth)), self.tag(nth), volume.in_tag());
         *tag.last_chunk_mut().expect("a tag ends with its volume") = serial;
         // The old checksum is kept where it can be, since it also guards the slot in this process's memory.
         if self.signed_for.is_some() || copy[BLOCK_BYTES..BODY_BYTES] != tag {

@@ -177,7 +177,7 @@ pub fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
     if KINDS_WITHOUT_ARGUMENT.contains(&kind::of(tag)) {
         tag[ARGUMENT].fill(0);
     }
-    tag[CREATOR].copy_from_slice(&creator.serial.to_le_bytes());
+    tag[CREATOR].copy_from_slice(&creator.in_tag());
 }
 
 #[cfg(test)]

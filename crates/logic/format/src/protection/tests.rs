@@ -9,7 +9,7 @@ use crate::record::Record;
 const RECORDS: [Record; 5] =
     [Record::Block(3), Record::Trim(4..9), Record::Pages, Record::Summary, Record::Partial(5..9)];
 
-fn volume(serial: u32) -> VolumeId {
+fn volume(serial: u64) -> VolumeId {
     VolumeId { serial, ..Default::default() }
 }
 

@@ -125,7 +125,7 @@ pub struct Flow {
 
 impl From<VolumeId> for Flow {
     fn from(volume: VolumeId) -> Self {
-        Self { id: volume.serial.wrapping_add(1), ..Self::default() }
+        Self { id: (volume.serial % u64::from(u32::MAX)) as u32 + 1, ..Self::default() }
     }
 }
 

@@ -269,7 +269,7 @@ mod tests {
 
     fn note(slots: u32) -> Note {
         let key = Added::new(Gate::early(), KeyId([u8::MAX; 8]));
-        let volume = VolumeId { cell: CellId(9), serial: u32::MAX };
+        let volume = VolumeId { cell: CellId(9), serial: u32::MAX.into() };
         Note { gate: Gate::early(), volume, number: ExtentNumber(u64::MAX), group: 0, copies: 3, slots, key }
     }
 

@@ -29,7 +29,7 @@ impl AttachmentId {
 
     /// Returns the token of an attachment that is made at this `revision`. No `seed` can be found that gives a chosen one.
     pub fn derived(seed: u64, volume: VolumeId, revision: u64) -> Self {
-        let numbers = [seed, volume.cell.0.into(), volume.serial.into(), revision].map(u64::to_le_bytes);
+        let numbers = [seed, volume.cell.0.into(), volume.serial, revision].map(u64::to_le_bytes);
         let hash = digest(&SHA256, numbers.as_flattened());
         Self(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("the hash has 32 bytes")))
     }

@@ -87,7 +87,7 @@ impl Volumes {
                 let volume = self.volume_mut(id);
                 volume.last_offered = Some(now);
                 // One gateway is asked for a while before the next is, so that a slow claim does not race another's.
-                let turn = id.serial as u64 + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
+                let turn = id.serial + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
                 let notification = Notification::Adopt(volume.record.info.clone());
                 let adopter = adopters[turn as usize % adopters.len()];
                 volume.adopter = Some(adopter);
@@ -108,7 +108,7 @@ impl Volumes {
     ) {
         let steady = || sessions.iter().filter(|(_, session)| session.steady_for(cx.now).is_some());
         let adopter = || {
-            let place = (u64::from(id.serial) + turn).checked_rem(steady().count() as u64)?;
+            let place = (id.serial + turn).checked_rem(steady().count() as u64)?;
             steady().nth(place as usize).map(|(&session, _)| session)
         };
         if let Some(session) = self.live_owner_of(cx.now, sessions, id).or_else(adopter) {

@@ -7,8 +7,8 @@ use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, RosterRecord, put
 
 /// This covers the runs of eight terms or more.
 pub const UNSAVED_PIECES: u64 = 1 << 43;
-/// A leader takes commands for only a moment after it has lost its recorders. This leaves room for 4,000 recoveries.
-const UNSAVED_VOLUMES: u32 = 1 << 20;
+/// A leader takes commands for only a moment after it has lost its recorders.
+const UNSAVED_VOLUMES: u64 = 1 << 20;
 
 /// The few records of a copy by which it is judged.
 pub struct CopySummary {
@@ -68,7 +68,8 @@ fn read_kinds(
 pub fn skip_unsaved_ids(copy: &mut weir_metastore::Records) -> Result<(), RecordError> {
     // A count of zero means that the cell has not begun.
     if let Some(mut cell) = read_kinds(copy, [Key::Cell])?.cell.filter(|cell| cell.next_volume > 0) {
-        cell.next_volume = cell.next_volume.saturating_add(UNSAVED_VOLUMES);
+        cell.next_volume =
+            cell.next_volume_after(UNSAVED_VOLUMES).unwrap_or(cell.next_volume.max(u32::MAX.into()));
         let (key, value) = put(Key::Cell, &cell);
         copy.extend(value.map(|value| (key.into(), value)));
     }

@@ -74,7 +74,8 @@ pub const MAX_NUMBER: u64 = u64::MAX - (1 << 48);
 pub struct CellRecord {
     pub id: CellId,
     pub cluster_version: ClusterVersion,
-    pub next_volume: u32,
+    #[serde(with = "compat::widened")]
+    pub next_volume: u64,
     pub next_session: u64,
     /// No piece is given an identifier below this, whether or not those below it were issued.
     pub piece_floor: PieceId,
@@ -287,6 +288,12 @@ impl AcceptedLoss {
 }
 
 impl CellRecord {
+    /// Returns the next volume number after `count` more. An older release can read only those of 32 bits.
+    pub fn next_volume_after(&self, count: u64) -> Option<u64> {
+        let most = if Gate::<12>::open(self.cluster_version).is_ok() { MAX_NUMBER } else { u32::MAX.into() };
+        self.next_volume.checked_add(count).filter(|&next| next <= most)
+    }
+
     pub fn has_unfinished_restore(&self) -> bool {
         self.piece_floor > PieceId(0) && self.given_up_below.get().is_none()
     }

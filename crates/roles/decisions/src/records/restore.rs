@@ -20,7 +20,7 @@ use super::{
 };
 
 pub const SKIPPED_PIECES: u64 = 1 << 52;
-const SKIPPED_VOLUMES: u32 = 1 << 24;
+const SKIPPED_VOLUMES: u64 = 1 << 24;
 /// Sessions, epochs, revisions and extent numbers jump by this much. By that gap a gateway knows the backup's extents.
 const SKIPPED: u64 = ExtentNumber::SKIPPED_BY_RESTORE;
 
@@ -68,9 +68,8 @@ pub fn restore(
 
     let issued = records.issued.values().fold(cell.piece_floor, |highest, &end| highest.max(end));
     cell.piece_floor = PieceId(skip(Key::Cell, issued.0, SKIPPED_PIECES)?);
-    let skipped_volumes = SKIPPED_VOLUMES + random as u32 % SKIPPED_VOLUMES;
-    cell.next_volume =
-        cell.next_volume.checked_add(skipped_volumes).ok_or(RecordError::Exhausted(Key::Cell))?;
+    let skipped_volumes = SKIPPED_VOLUMES + random % SKIPPED_VOLUMES;
+    cell.next_volume = cell.next_volume_after(skipped_volumes).ok_or(RecordError::Exhausted(Key::Cell))?;
     cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
     if let Some(next) = cell.next_cold_number.get_mut() {
         *next = next.after_restore((random >> 32) as u32);

@@ -303,7 +303,7 @@ mod tests {
 
     use super::*;
 
-    fn id(serial: u32) -> VolumeId {
+    fn id(serial: u64) -> VolumeId {
         VolumeId { serial, ..VolumeId::default() }
     }
 

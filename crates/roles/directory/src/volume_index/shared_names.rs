@@ -43,7 +43,7 @@ impl VolumeIndex {
                 holders[*name].iter().any(is_firm) && !leaving.contains(&(cell, (*name).clone()))
             };
             for from in Vec::from_iter(due.shared.iter().filter(has_moved_on)) {
-                changes.rename.push(self.rename_restored(cell, from, list.permit.0.into()));
+                changes.rename.push(self.rename_restored(cell, from, list.permit.0));
             }
         }
         changes.unsettled = Added::always(due);

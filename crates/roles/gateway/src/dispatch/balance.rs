@@ -199,7 +199,7 @@ mod tests {
 
     /// Volumes are numbered by tens: those of shard 1 are 10, 11 and so on.
     fn volume(serial: u32) -> VolumeId {
-        VolumeId { cell: CellId(0), serial }
+        VolumeId { cell: CellId(0), serial: serial.into() }
     }
 
     fn loads(shards: &[&[f32]]) -> BTreeMap<ShardId, Load> {

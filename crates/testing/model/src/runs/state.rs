@@ -50,7 +50,7 @@ pub struct Read {
 }
 
 pub fn volume(id: VersionId) -> VolumeId {
-    VolumeId { serial: id, ..VolumeId::default() }
+    VolumeId { serial: id.into(), ..VolumeId::default() }
 }
 
 impl State {
