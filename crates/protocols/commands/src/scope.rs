@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use weir_core::{Identity, Role};
+use weir_core::{FlashClass, Identity, Role};
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::writers::{AttachmentId, ClientList};
 use weir_wire::{AdminError, refusal};
 
 use crate::pages::Window;
-use crate::volumes::VolumeReport;
+use crate::volumes::{CreateVolumes, VolumeReport};
 
 /// The credentials for backups take and delete only snapshots whose own names begin with this.
 pub const BACKUP_PREFIX: &str = "backup-";
@@ -75,6 +75,31 @@ impl Scope {
                 Err(refusal!(Forbidden, "these credentials make volumes only for tenant '{own}'").tenant(own))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// A caller gets no setting at creation that it may not change later. Only the policy has to be given by everybody.
+    pub fn check_creation(&self, call: &CreateVolumes) -> Result<(), AdminError> {
+        self.check_creates_for(call.tenant.as_deref())?;
+        let has_class = call.flash.get().is_some_and(|&class| class != FlashClass::Auto);
+        match self.tenant().is_some() && (has_class || call.stays_uncompressed.get().is_some()) {
+            true => Err(refusal!(
+                Forbidden,
+                "these credentials may not choose a volume's class of flash or its compression"
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// A volume that is always on flash takes its size from a share that all tenants have together.
+    pub fn check_growth(&self, volume: &VolumeInfo, size_bytes: u64) -> Result<(), AdminError> {
+        let takes_flash = volume.flash_class() == FlashClass::Always && size_bytes > volume.size_bytes;
+        match self.tenant().is_some() && takes_flash {
+            true => {
+                Err(refusal!(Forbidden, "these credentials may not grow a volume that is always on flash")
+                    .volume(&volume.name))
+            }
+            false => Ok(()),
         }
     }
 

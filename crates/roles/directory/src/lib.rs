@@ -197,7 +197,7 @@ impl Dispatcher {
             }
             DirectoryCall::CreateVolumes(call, to) => {
                 self.carry_out(change, turn.clone(), to, async move |leader, scope| {
-                    scope.check_creates_for(call.tenant.as_deref())?;
+                    scope.check_creation(&call)?;
                     Ok(leader.create(&turn, &call).await)
                 })
             }

@@ -7,7 +7,7 @@ use weir_commands::admin::AdminCall;
 use weir_commands::guarded::RemoveVolumes;
 use weir_commands::scope::Scope;
 use weir_commands::snapshots::{CreateSnapshots, RollBack, volume_name_of};
-use weir_commands::volumes::{AttachmentChange, ChangeAttachments};
+use weir_commands::volumes::{AttachmentChange, ChangeAttachments, GrowVolume};
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
 use weir_rpc::{Call, Responder};
@@ -20,10 +20,8 @@ use super::commands::Commands;
 /// Answers a call that reaches beyond its caller's scope, and returns any other.
 pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
     match call {
-        AdminCall::CreateVolumes(call, to) => {
-            check(commands, to, |it| it.scope.check_creates_for(call.tenant.as_deref()))
-                .map(|to| AdminCall::CreateVolumes(call, to))
-        }
+        AdminCall::CreateVolumes(call, to) => check(commands, to, |it| it.scope.check_creation(&call))
+            .map(|to| AdminCall::CreateVolumes(call, to)),
         AdminCall::DeleteVolumes(call, to) => {
             check(commands, to, |it| it.check_names(&call.names)).map(|to| AdminCall::DeleteVolumes(call, to))
         }
@@ -31,12 +29,10 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
             check(commands, to, |it| it.check_names(&call.names)).map(|to| AdminCall::FindBearers(call, to))
         }
         AdminCall::GrowVolume(call, to) => {
-            check(commands, to, |it| it.check_names([&call.name])).map(|to| AdminCall::GrowVolume(call, to))
+            check(commands, to, |it| it.check_growth(&call)).map(|to| AdminCall::GrowVolume(call, to))
         }
-        AdminCall::GrowIfUnchanged(growth, to) => {
-            check(commands, to, |it| it.check_names([&growth.call.name]))
-                .map(|to| AdminCall::GrowIfUnchanged(growth, to))
-        }
+        AdminCall::GrowIfUnchanged(growth, to) => check(commands, to, |it| it.check_growth(&growth.call))
+            .map(|to| AdminCall::GrowIfUnchanged(growth, to)),
         AdminCall::CloneSnapshot(call, to) => check(commands, to, |it| {
             it.scope.check_creates_for(call.tenant.as_deref().or(it.scope.tenant()))?;
             it.check_names([&call.snapshot])
@@ -141,6 +137,12 @@ impl Sight<'_> {
                 "these credentials may not choose an attachment's token. Upgrade the API server or the command line"
             )),
         }
+    }
+
+    fn check_growth(&self, call: &GrowVolume) -> Result<(), AdminError> {
+        self.check_names([&call.name])?;
+        let volume = self.state.volumes().named(&call.name);
+        volume.map_or(Ok(()), |it| self.scope.check_growth(&it.record.info, call.size_bytes))
     }
 
     fn check_removal(&self, call: &RemoveVolumes) -> Result<(), AdminError> {

@@ -10,6 +10,7 @@ use weir_commands::volumes::{DeleteVolumes, GrowVolume};
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::AdminError;
+use weir_wire::types::VolumeInfo;
 
 use super::{CELL_TIMEOUT, Leader};
 
@@ -34,7 +35,8 @@ impl Leader {
     }
 
     pub async fn restrict_growth(&self, scope: &Scope, call: &mut GrowVolume) -> Result<(), AdminError> {
-        self.pin(scope, &call.name, &mut call.seen).await
+        let volume = self.pin(scope, &call.name, &mut call.seen).await?;
+        volume.map_or(Ok(()), |it| scope.check_growth(&it, call.size_bytes))
     }
 
     pub async fn restrict_cloning(&self, scope: &Scope, call: &mut CloneSnapshot) -> Result<(), AdminError> {
@@ -46,20 +48,28 @@ impl Leader {
             call.seen = Added::always(vec![Bearer::Volume(VolumeId::NOBODY)]);
             return Ok(());
         }
-        self.pin(scope, &call.snapshot, &mut call.seen).await
+        self.pin(scope, &call.snapshot, &mut call.seen).await.map(drop)
     }
 
-    async fn pin(&self, scope: &Scope, name: &str, seen: &mut Seen) -> Result<(), AdminError> {
-        if scope.tenant().is_some() {
-            let bearer = Bearer::Volume(self.identify_in(scope, name).await?);
-            check_seen(seen, [name].into_iter(), |_| Some(bearer))?;
-            *seen = Added::always(vec![bearer]);
+    /// Returns the volume if the caller has a tenant.
+    async fn pin(
+        &self,
+        scope: &Scope,
+        name: &str,
+        seen: &mut Seen,
+    ) -> Result<Option<VolumeInfo>, AdminError> {
+        if scope.tenant().is_none() {
+            return Ok(None);
         }
-        Ok(())
+        let info = self.identify_in(scope, name).await?;
+        let bearer = Bearer::Volume(info.id);
+        check_seen(seen, [name].into_iter(), |_| Some(bearer))?;
+        *seen = Added::always(vec![bearer]);
+        Ok(Some(info))
     }
 
     /// Finds a volume or a snapshot that the caller may see.
-    async fn identify_in(&self, scope: &Scope, name: &str) -> Result<VolumeId, AdminError> {
+    async fn identify_in(&self, scope: &Scope, name: &str) -> Result<VolumeInfo, AdminError> {
         let cell = self.find_cell(volume_name_of(name), scope.tenant()).await?;
         let cell = self.reconciler(cell.ok_or_else(|| unseen(name))?);
         let info = if name.contains('@') {
@@ -75,6 +85,6 @@ impl Leader {
         if info.is_none() {
             cell.wake();
         }
-        info.filter(|info| scope.sees(info)).map(|info| info.id).ok_or_else(|| unseen(name))
+        info.filter(|info| scope.sees(info)).ok_or_else(|| unseen(name))
     }
 }

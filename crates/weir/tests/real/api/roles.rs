@@ -366,3 +366,20 @@ fn a_tenant_s_admin_does_not_pass_its_quota_by_rolling_back() {
         assert_eq!(roll_back(&cloud, "large"), 200);
     }
 }
+
+#[test]
+fn a_tenant_s_admin_gets_no_setting_at_creation_that_it_may_not_change_later() {
+    for cells in [1, 2] {
+        let cluster = super::start(cells, "");
+        let admin = User::new(&cluster, "tenant-admin", "acme");
+        let refusal = |line: &str| crate::support::refuse(&mut admin.command(line));
+        for flags in ["--flash always", "--flash never", "--compress off"] {
+            let line = format!("volume create a --size 1MiB --tenant acme {flags}");
+            assert!(refusal(&line).contains("may not choose"), "{line}");
+        }
+        admin.create("plain", r#", "tenant": "acme""#);
+        cluster.run("volume create fast --size 1MiB --tenant acme --flash always");
+        assert!(refusal("volume grow fast --size 2MiB").contains("may not grow"));
+        cluster.run("volume grow fast --size 2MiB");
+    }
+}
