@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use weir_commands::settings::CloneSource;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
+use weir_wire::types::writers::{AttachmentId, OpenClient};
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
@@ -14,6 +15,13 @@ impl Volumes {
     pub fn set_closed(&mut self, cx: &mut Context, id: VolumeId, closed: Added<11, Closed>) {
         self.volume_mut(id).record.closed = closed;
         self.save_volume(cx, id);
+    }
+
+    pub fn hide_tokens_of_movers(&self, clients: &mut [(String, OpenClient)]) {
+        let is_closed = |id| self.get(id).is_some_and(|it| it.record.closed.get().is_some());
+        for (_, client) in clients.iter_mut().filter(|(_, it)| is_closed(it.volume)) {
+            client.attachment = client.attachment.map(|token| token.map(|_| AttachmentId::HIDDEN));
+        }
     }
 
     pub fn set_former_ids(&mut self, cx: &mut Context, id: VolumeId, ids: Added<11, Vec<VolumeId>>) {

@@ -15,6 +15,7 @@ use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::AdminError;
+use weir_wire::types::writers::Attachments;
 
 use super::{DepartureRecord, Locked, MirrorRecord, MoveRecord, RemoteRecord, VolumeRecord};
 
@@ -51,6 +52,27 @@ impl VolumeRecord {
     /// Movers use the others.
     pub fn is_for_guests(&self) -> bool {
         !self.info.is_snapshot && self.closed.get().is_none()
+    }
+
+    /// A closed volume has no attachment but its mover's, whose token would let anybody write to it.
+    pub fn attachments_to_show(&self) -> Attachments {
+        let all = &self.writers.attachments;
+        match self.closed.get() {
+            Some(_) => Attachments { revision: all.revision, ..Attachments::default() },
+            None => all.clone(),
+        }
+    }
+
+    /// No command changes that attachment. To a caller the volume has none, so there is nothing to detach.
+    pub fn has_mover(&self) -> bool {
+        self.closed.get().is_some() && self.writers.attachments.all().next().is_some()
+    }
+
+    /// It takes no more writes, and must be able to leave a cell or a site that is full.
+    pub fn is_final(&self) -> bool {
+        self.closed
+            .get()
+            .is_some_and(|it| it.purpose == ClosedFor::Leaving || it.contents == Contents::AsClosed)
     }
 
     pub fn is_closed_for(&self, purpose: ClosedFor) -> bool {

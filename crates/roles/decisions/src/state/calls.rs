@@ -10,7 +10,6 @@ use weir_commands::names::{DeletedVolume, UndeleteVolume};
 use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport, volume_name_of};
 use weir_commands::tenants::SetQuota;
 use weir_commands::volumes::AttachmentChange;
-use weir_commands::volumes::ClosedFor;
 use weir_commands::volumes::{CapVolume, ChangeAttachments, GrowVolume};
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, SessionId, VolumeId};
@@ -117,7 +116,8 @@ impl ControllerState {
         if let AttachmentChange::Attach(..) = call.change {
             self.check_allows(call.volume, Action::Attach)?;
         }
-        self.apply_attachment_change(call)
+        let has_mover = self.volumes.get(call.volume).is_some_and(|it| it.record.has_mover());
+        if has_mover { Ok(()) } else { self.apply_attachment_change(call) }
     }
 
     pub(super) fn apply_attachment_change(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
@@ -201,7 +201,9 @@ impl ControllerState {
     }
 
     pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
-        self.volumes.end_client_poll(&self.sessions, id)
+        let mut list = self.volumes.end_client_poll(&self.sessions, id);
+        self.volumes.hide_tokens_of_movers(&mut list.clients);
+        list
     }
 
     /// Ends the poll of these `volumes`. A missing gateway that was serving one of them counts as silent.
@@ -344,8 +346,7 @@ impl ControllerState {
             &mut self.volumes,
             (call, revisions, wanted_at),
             |volumes, heads| {
-                // It is not written any more, and must be able to leave a cell that is full.
-                if heads.iter().all(|&it| volumes[it].record.is_closed_for(ClosedFor::Leaving)) {
+                if heads.iter().all(|&it| volumes[it].record.is_final()) {
                     return Ok(());
                 }
                 self.tenants.check_quota_for_snapshots(volumes, &call.names)?;

@@ -104,7 +104,8 @@ impl ControllerState {
 
     pub fn check_may_detach(&self, call: &ChangeAttachments) -> Result<(), AdminError> {
         self.listed_record(call.volume).and_then(|record| {
-            let ended = call.change.ends(&record.writers.attachments);
+            let shown = record.attachments_to_show();
+            let ended = call.change.ends(&shown);
             if !ended.is_empty() {
                 self.check_unchanged(
                     call.volume,
@@ -120,7 +121,7 @@ impl ControllerState {
     pub fn detach_others(&mut self, call: &DetachOthers) -> Result<(), AdminError> {
         let &DetachOthers { gate, volume, revision, kept } = call;
         let record = self.listed_record(volume)?;
-        let (name, all) = (&record.info.name, &record.writers.attachments);
+        let (name, all) = (&record.info.name, record.attachments_to_show());
         if !all.has(kept) {
             return Err(refusal!(AttachmentsChanged, "that attachment of '{name}' has ended").volume(name));
         }

@@ -5,7 +5,6 @@ use weir_commands::settings::CloneSource;
 use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget, volume_name_of};
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::ChangePolicy;
-use weir_commands::volumes::ClosedFor;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_core::{ExtentNumber, VolumeId};
@@ -88,9 +87,7 @@ impl ControllerState {
                 .check_can_record(1)
                 .and_then(|()| self.space.check_can_spare_garbage_at_cut(&self.volumes, garbage))
                 .and_then(|()| self.space.keep_room_for_trims_after_cut(&self.volumes, &self.extents, head));
-            if let Some(reason) =
-                has_room.err().filter(|_| !self.volumes[head].record.is_closed_for(ClosedFor::Leaving))
-            {
+            if let Some(reason) = has_room.err().filter(|_| !self.volumes[head].record.is_final()) {
                 self.versions.refuse_cut(&mut self.cx, cut, reason);
             }
 

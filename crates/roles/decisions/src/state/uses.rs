@@ -40,7 +40,9 @@ impl ControllerState {
     }
 
     pub(super) fn absent_clients(&self, ids: &[VolumeId]) -> Added<11, Vec<(String, OpenClient)>> {
-        let absent = Vec::from_iter(ids.iter().flat_map(|&id| self.sessions.absent_clients(self.cx.now, id)));
+        let mut absent =
+            Vec::from_iter(ids.iter().flat_map(|&id| self.sessions.absent_clients(self.cx.now, id)));
+        self.volumes.hide_tokens_of_movers(&mut absent);
         if absent.is_empty() {
             Added::default()
         } else {

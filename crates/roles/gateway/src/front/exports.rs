@@ -111,6 +111,7 @@ impl Export {
     /// Whether the client has lost its right since it asked.
     pub fn is_evicted(&self) -> bool {
         self.connecting.is_evicted()
+            || self.connecting.is_named_in_eviction(self.connection)
             || self.needs_attachment && self.connecting.is_former_host(self.connection)
     }
 
@@ -211,7 +212,10 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         return Err(OpenError::Unknown);
     }
     match (is_closed.get(), attachment) {
-        (Some(()), None) => return Err(OpenError::Closed),
+        // Without credentials a mover shows only its token, which nobody else is given.
+        (Some(()), token) if token.is_none() || client.is_some() && !is_mover => {
+            return Err(OpenError::Closed);
+        }
         (None, Some(_)) if is_mover => return Err(OpenError::Unknown),
         _ => {}
     }

@@ -62,7 +62,7 @@ impl ControllerState {
                 .volumes
                 .owner_of(&self.sessions, id)
                 .map(|owner| self.sessions[&owner].record.name.clone()),
-            attachments: volume.record.writers.attachments.clone(),
+            attachments: volume.record.attachments_to_show(),
             stored_bytes: volume.record.stored_bytes,
             raw_bytes: volume.kept.raw_bytes,
             garbage_bytes: volume.record.garbage.0,
