@@ -29,8 +29,8 @@ const MAX_TEXT_CHARS: usize = 600;
 pub struct Change {
     /// The volumes, snapshots, tenants or nodes that it is about.
     names: Vec<String>,
-    /// A name that it gives or relies on besides, which only the details show.
-    other_name: Option<String>,
+    /// The names that it gives, changes or relies on besides, which only the details show.
+    other_names: Vec<String>,
     details: String,
     /// A guarded call is logged under the name of the plain one, so that one search finds both.
     plain_call: Option<&'static str>,
@@ -57,7 +57,7 @@ fn bounded(text: &str) -> String {
 impl Change {
     fn of(names: impl IntoIterator<Item: AsRef<str>>, details: impl AsRef<str>) -> Self {
         let names = names.into_iter().map(|name| bounded(name.as_ref())).collect();
-        Self { names, other_name: None, details: bounded(details.as_ref()), plain_call: None }
+        Self { names, other_names: Vec::new(), details: bounded(details.as_ref()), plain_call: None }
     }
 
     /// Returns the names for its [turn](crate::turns).
@@ -68,11 +68,12 @@ impl Change {
             Some(CreateSnapshots::NAME) => vec![name.clone(), volume_name_of(name).into()],
             _ => vec![name.clone()],
         };
-        self.names.iter().chain(&self.other_name).flat_map(subjects).collect()
+        self.names.iter().chain(&self.other_names).flat_map(subjects).collect()
     }
 
-    fn also_about(self, name: &str) -> Self {
-        Self { other_name: Some(bounded(name)), ..self }
+    pub fn also_about(mut self, name: &str) -> Self {
+        self.other_names.push(bounded(name));
+        self
     }
 
     fn logged_as(self, call: &'static str) -> Self {

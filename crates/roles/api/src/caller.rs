@@ -1,7 +1,7 @@
 //! The client through which one caller's commands go, with that caller's rights.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,7 +11,9 @@ use futures::channel::oneshot;
 use futures::future::LocalBoxFuture;
 use send_wrapper::SendWrapper;
 use weir_admin::{Client, Tagged};
+use weir_commands::mirrors::MirrorId;
 use weir_commands::scope::Scope;
+use weir_commands::shipments::ShipmentId;
 use weir_commands::turns::{Stamp, Subjects};
 use weir_core::Identity;
 use weir_host::net::Stream;
@@ -82,7 +84,34 @@ impl Session {
 pub struct Caller {
     session: Session,
     subjects: Subjects,
+    further: Further,
     kind: Kind,
+}
+
+/// The volumes that a request changes, and that its path does not name.
+pub enum Further {
+    Volumes(Vec<String>),
+    OfMirror(MirrorId),
+    OfShipment(ShipmentId),
+}
+
+impl Further {
+    /// A rename after this look is a command about these names, and so outdates the request.
+    async fn names(self, client: &Client) -> weir_admin::Result<BTreeSet<String>> {
+        let found = match self {
+            Self::Volumes(names) => Ok(names.into_iter().collect()),
+            Self::OfMirror(id) => {
+                client.mirror(id).await.map(|it| it.volumes.into_iter().map(|it| it.name).collect())
+            }
+            Self::OfShipment(id) => client.shipment(id).await.map(|it| it.volume.into_iter().collect()),
+        };
+        match found {
+            Err(why) if matches!(why.code, ErrorCode::NoSuchMirror | ErrorCode::NoSuchShipment) => {
+                Ok(BTreeSet::new())
+            }
+            found => found,
+        }
+    }
 }
 
 enum Kind {
@@ -106,7 +135,12 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
         let kind = if parts.method.is_safe() { Kind::Reading } else { Kind::Change(tag_in(&parts.headers)) };
         assert!(name.is_some() || parts.method.is_safe(), "the path of a change names its subject");
         let session = parts.extensions.get::<Session>().expect("the server has admitted the caller").clone();
-        Ok(Self { session, subjects: Subjects { name, ..Subjects::default() }, kind })
+        Ok(Self {
+            session,
+            subjects: Subjects { name, ..Subjects::default() },
+            further: Further::Volumes(Vec::new()),
+            kind,
+        })
     }
 }
 
@@ -117,6 +151,10 @@ impl Caller {
 
     pub fn renaming_to(self, name: String) -> Self {
         Self { subjects: Subjects { new_name: Some(name), ..self.subjects }, ..self }
+    }
+
+    pub fn also_changing(self, further: Further) -> Self {
+        Self { further, ..self }
     }
 
     pub fn without_tag(self) -> Self {
@@ -132,7 +170,8 @@ impl Caller {
         let (exchange, (done, outcome)) = (Rc::clone(&self.session.0), oneshot::channel());
         self.session.0.client.host().spawn(async move {
             let command = Box::pin(command(&exchange.client));
-            let Tagged { outcome, tag } = exchange.carry_out(self.kind, self.subjects, command).await;
+            let Tagged { outcome, tag } =
+                exchange.carry_out(self.kind, self.subjects, self.further, command).await;
             exchange.tag.set(tag);
             drop(done.send(outcome));
         });
@@ -150,6 +189,7 @@ impl Exchange {
         &self,
         kind: Kind,
         subjects: Subjects,
+        further: Further,
         command: LocalBoxFuture<'_, weir_admin::Result<T>>,
     ) -> Tagged<T> {
         let Self { client, stream, .. } = self;
@@ -162,7 +202,14 @@ impl Exchange {
             },
             Kind::Change(Ok(tag)) => {
                 let stream = stream.clone();
-                client.in_turn(tag, subjects, move || is_waiting(&*stream), command).await
+                match further.names(client).await {
+                    Ok(further) => {
+                        client
+                            .in_turn_with(tag, subjects, further, move || is_waiting(&*stream), command)
+                            .await
+                    }
+                    Err(why) => Tagged { outcome: Err(why), tag: None },
+                }
             }
             Kind::Change(Err(unmet)) => match client.tag(&Subjects::default()).await {
                 Ok(tag) => Tagged { outcome: Err(unmet), tag: Some(tag) },

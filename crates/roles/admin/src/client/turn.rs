@@ -1,10 +1,11 @@
 //! Runs a request for a caller in another process, who may give it up unnoticed. See [`weir_commands::turns`].
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use weir_commands::turns::{AskAboutTurn, Stamp, Subjects, TurnStep, TurnVerdict};
 use weir_core::compat::Gate;
 use weir_host::Backoff;
@@ -25,30 +26,31 @@ pub struct Tagged<T> {
 
 pub struct Turn {
     keeper: Rc<Client>,
-    subjects: Subjects,
     /// What is asked before each change.
-    check: TurnStep,
+    checks: Vec<(Subjects, TurnStep)>,
 }
 
 impl Turn {
     /// Returns one that no later command can end.
     pub fn for_tidying(&self) -> Self {
-        Self { keeper: self.keeper.clone(), subjects: Subjects::default(), check: TurnStep::Show }
+        Self { keeper: self.keeper.clone(), checks: vec![(Subjects::default(), TurnStep::Show)] }
     }
 
     pub fn is_kept_by(&self, client: &Client) -> bool {
         std::ptr::eq(&*self.keeper, client)
     }
 
-    /// Fails if a later command has begun.
+    /// Fails if a later command has begun. The earliest of the stamps is voided by whatever begins after any check.
     pub fn keep(&self) -> LocalBoxFuture<'_, Result<Stamp>> {
-        let keep = async {
-            match self.keeper.ask_about_turn(&self.subjects, self.check).await? {
-                TurnVerdict::Go(stamp) => Ok(stamp),
-                _ => Err(outdated()),
-            }
+        let keep = async |(subjects, check): &(Subjects, TurnStep)| match self
+            .keeper
+            .ask_about_turn(subjects, *check)
+            .await?
+        {
+            TurnVerdict::Go(stamp) => Ok(stamp),
+            _ => Err(outdated()),
         };
-        keep.boxed_local()
+        async move { try_join_all(self.checks.iter().map(&keep)).await?.into_iter().min().ok_or_else(outdated) }.boxed_local()
     }
 }
 
@@ -81,27 +83,60 @@ impl Client {
         is_wanted: impl Fn() -> bool + 'static,
         command: impl Future<Output = Result<T>>,
     ) -> Tagged<T> {
-        let turn = match self.begin_turn(tag, &subjects, &is_wanted).await {
-            Ok(TurnVerdict::Go(turn)) => turn,
-            Ok(TurnVerdict::Outdated(tag)) => return Tagged { outcome: Err(outdated()), tag: Some(tag) },
-            Ok(TurnVerdict::Wait) => {
-                let why = refusal!(Busy, "the request may have been given up: repeat it");
-                return Tagged { outcome: Err(why), tag: None };
-            }
-            Err(why) => return Tagged { outcome: Err(why), tag: None },
-        };
-        let held = Turn { keeper: self.clone(), subjects: subjects.clone(), check: TurnStep::Keep(turn) };
-        let outcome = self.on_errand(is_wanted, Some(held), command).await;
+        self.in_turn_with(tag, subjects, BTreeSet::new(), is_wanted, command).await
+    }
+
+    /// Does the same for a command that changes `further` volumes, each of which has a turn of its own.
+    pub async fn in_turn_with<T>(
+        self: &Rc<Self>,
+        tag: Stamp,
+        subjects: Subjects,
+        mut further: BTreeSet<String>,
+        is_wanted: impl Fn() -> bool + 'static,
+        command: impl Future<Output = Result<T>>,
+    ) -> Tagged<T> {
+        further.retain(|it| subjects.name.as_ref() != Some(it));
+        let further = further.into_iter().map(|it| Subjects { name: Some(it), ..Subjects::default() });
+        let mut turns = Vec::new();
+        for subjects in [subjects].into_iter().chain(further) {
+            let (why, tag) = match self.begin_turn(tag, &subjects, &is_wanted).await {
+                Ok(TurnVerdict::Go(turn)) => {
+                    turns.push((subjects, turn));
+                    continue;
+                }
+                Ok(TurnVerdict::Outdated(tag)) => (outdated(), Some(tag)),
+                Ok(TurnVerdict::Wait) => {
+                    (refusal!(Busy, "the request may have been given up: repeat it"), None)
+                }
+                Err(why) => (why, None),
+            };
+            self.end_turns(&turns).await;
+            return Tagged { outcome: Err(why), tag };
+        }
+        let checks = turns.iter().map(|(subjects, turn)| (subjects.clone(), TurnStep::Keep(*turn))).collect();
+        let outcome = self.on_errand(is_wanted, Some(Turn { keeper: self.clone(), checks }), command).await;
         let outcome = outcome
             .map_err(|why| if why.code == ErrorCode::PreconditionFailed { why.in_part() } else { why });
-        let ended =
-            self.host.timeout(ENDED_WITHIN, self.ask_about_turn(&subjects, TurnStep::End(turn))).await;
+        let ended = self.end_turns(&turns).await;
+        let fresh = ended
+            .iter()
+            .filter_map(|it| if let Some(TurnVerdict::Outdated(fresh)) = it { Some(*fresh) } else { None })
+            .max();
         // A success shows the subjects, perhaps without a later command's change, so its tag must not pass that over.
-        let tag = match (&outcome, ended) {
-            (Err(_), Ok(Ok(TurnVerdict::Outdated(fresh)))) => fresh,
-            _ => turn,
+        let is_last = ended.iter().all(|it| matches!(it, Some(TurnVerdict::Go(_))));
+        let own = if is_last { turns.last() } else { turns.first() }.map(|(_, turn)| *turn);
+        Tagged { tag: fresh.filter(|_| outcome.is_err()).or(own), outcome }
+    }
+
+    async fn end_turns(&self, turns: &[(Subjects, Stamp)]) -> Vec<Option<TurnVerdict>> {
+        let end = async |(subjects, turn): &(Subjects, Stamp)| {
+            self.host
+                .timeout(ENDED_WITHIN, self.ask_about_turn(subjects, TurnStep::End(*turn)))
+                .await
+                .ok()?
+                .ok()
         };
-        Tagged { outcome, tag: Some(tag) }
+        join_all(turns.iter().map(&end)).await
     }
 
     /// The wait is short, since the tag is outdated as soon as another request gets the turn.

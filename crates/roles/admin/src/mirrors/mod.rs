@@ -9,8 +9,9 @@ use weir_commands::mirrors::{
     ChangeMirror, CreateMirror, DescribeForMirror, Description, Founding, InquireAtRemote, ListMirrors,
     MirrorChange, MirrorId, MirrorReport, PER_PAGE, Part, check_group, check_rpo,
 };
+use weir_commands::seen::FindBearers;
 use weir_commands::volumes::{CreateVolumes, Filler};
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -213,7 +214,14 @@ impl Client {
         self.check_may::<ChangeMirror>()?;
         match self.find_mirror(id).await {
             Err(why) if why.code == ErrorCode::NoSuchMirror && change == MirrorChange::End => Ok(()),
-            found => found?.0.change_mirror_here(id, change, tell).await,
+            found => {
+                let (cell, report) = found?;
+                // The directory keeps the turns of requests, and hears of this change only by such a look.
+                let names =
+                    report.volumes.into_iter().filter_map(|it| it.lasting_id.and(Some(it.name))).collect();
+                let _whatever_it_finds = self.ask(&FindBearers { gate: Gate::ALWAYS, names }).await?;
+                cell.change_mirror_here(id, change, tell).await
+            }
         }
     }
 

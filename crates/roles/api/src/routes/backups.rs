@@ -12,7 +12,7 @@ use weir_core::CellId;
 use weir_wire::{AdminError, refusal};
 
 use super::{Gone, Made, Reply};
-use crate::caller::Caller;
+use crate::caller::{Caller, Further};
 use crate::failure::Error;
 use crate::input::{Asking, At, Body, Guard, Holder, Name, Nothing, named};
 
@@ -305,6 +305,8 @@ pub async fn get_shipment(caller: Caller, At(id): At<String>, _: Asking<Nothing>
 #[utoipa::path(delete, path = "/v1/shipments/{shipment}", params(("shipment" = Name, Path)),
     responses((status = 200, description = "As it has ended, which may have been by itself.", body = Shipment)))]
 pub async fn cancel_shipment(caller: Caller, At(id): At<String>, _: Asking<Nothing>) -> Reply<Shipment> {
+    let caller =
+        caller.also_changing(shipment_id(&id).map_or(Further::Volumes(Vec::new()), Further::OfShipment));
     Ok(Json(caller.run(async move |client| client.cancel_shipment(shipment_id(&id)?).await).await?.into()))
 }
 

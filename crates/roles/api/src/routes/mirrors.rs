@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use weir_admin::mirrors::{NewMirror as Order, role_of};
 use weir_admin::{Client, RequestId};
-use weir_commands::mirrors::{MirrorChange, MirrorId, MirrorReport, Wish};
+use weir_commands::mirrors::{MirrorChange, MirrorId, MirrorReport, Wish, check_group};
 use weir_core::CellId;
 use weir_wire::{AdminError, refusal};
 
 use super::{Gone, Made, Reply};
-use crate::caller::Caller;
+use crate::caller::{Caller, Further};
 use crate::input::{Asking, At, Body, Name, Nothing};
 
 /// Volumes that are taken together, and kept at two sites. Both sites know it by the same `id`.
@@ -23,7 +23,8 @@ pub struct Mirror {
     #[schema(required)]
     remote: Option<String>,
     rpo_seconds: u32,
-    /// The age of the newest state that both sites have. It is null before the first.
+    /// The age of the newest state that both sites have. It is null before the first, and while a standby has lost blocks or has
+    /// another name than its source.
     #[schema(required)]
     lag_seconds: Option<f64>,
     overdue: bool,
@@ -68,6 +69,11 @@ fn mirror_id(text: &str) -> Result<MirrorId, AdminError> {
     id.ok_or_else(|| refusal!(NoSuchMirror, "there is no mirror {text}"))
 }
 
+/// A malformed identifier is refused by the command itself.
+fn changing_mirror(caller: Caller, id: &str) -> Caller {
+    caller.also_changing(mirror_id(id).map_or(Further::Volumes(Vec::new()), Further::OfMirror))
+}
+
 /// List the mirrors
 #[utoipa::path(get, path = "/v1/mirrors", responses((status = 200, description = "All of them.", body = Mirrors)))]
 pub async fn list_mirrors(caller: Caller, _: Asking<Nothing>) -> Reply<Mirrors> {
@@ -104,7 +110,10 @@ pub async fn create_mirror(
     _: Asking<Nothing>,
     Body(NewMirror { remote, rpo_seconds, together_with, cell }): Body<NewMirror>,
 ) -> Made<Mirror> {
-    let names = [volume].into_iter().chain(together_with.into_iter().map(|it| it.0)).collect();
+    let names = Vec::from_iter([volume].into_iter().chain(together_with.into_iter().map(|it| it.0)));
+    // Each name takes a turn, so their number is checked first.
+    let further = if check_group(&names).is_ok() { names.clone() } else { Vec::new() };
+    let caller = caller.also_changing(Further::Volumes(further));
     let order =
         Order { names, remote: remote.0, rpo_seconds, policy: None, flash: None, cell: cell.map(CellId) };
     let made = caller.run(async move |client| client.create_mirror(&RequestId(request), order).await).await?;
@@ -120,10 +129,12 @@ pub async fn get_mirror(caller: Caller, At(id): At<String>, _: Asking<Nothing>) 
 
 /// End a mirror at this site
 ///
-/// Its volumes become ordinary ones. A standby holds the newest state that has wholly arrived.
+/// Its volumes become ordinary ones. A standby holds the newest state that has wholly arrived. It is refused unless the other site
+/// says that it takes writes: promote the standby first, if need be with force.
 #[utoipa::path(delete, path = "/v1/mirrors/{mirror}", params(("mirror" = Name, Path)),
     responses((status = 204, description = "It is gone, or was not there.")))]
 pub async fn end_mirror(caller: Caller, At(id): At<String>, _: Asking<Nothing>) -> Gone {
+    let caller = changing_mirror(caller, &id);
     let end =
         async move |client: &Client| client.change_mirror(mirror_id(&id)?, MirrorChange::End, None).await;
     caller.run(end).await.map(|()| StatusCode::NO_CONTENT)
@@ -158,6 +169,7 @@ pub async fn set_mirror_role(
     _: Asking<Nothing>,
     Body(NewRole { role, force }): Body<NewRole>,
 ) -> Reply<Mirror> {
+    let caller = changing_mirror(caller, &id);
     let set = async move |client: &Client| {
         let change = match (role, force) {
             (MirrorRole::Primary, true) => MirrorChange::Force,

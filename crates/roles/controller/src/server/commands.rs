@@ -46,7 +46,17 @@ impl<'a> Commands<'a> {
 
     pub(super) fn for_call(dispatcher: &'a Dispatcher, call: &AdminCall, payload: &[u8]) -> Self {
         let describe = |state: &ControllerState| {
-            call.change(|id| state.volumes().get(id).map_or(id.to_string(), |it| it.record.info.name.clone()))
+            let name_of =
+                |id| state.volumes().get(id).map_or(id.to_string(), |it| it.record.info.name.clone());
+            // These calls change volumes that they do not name.
+            let volumes = match call {
+                AdminCall::ChangeMirror(it, _) => state.heads_of_mirror(it.mirror),
+                AdminCall::CancelShipment(it, _) => Vec::from_iter(state.volume_filled_by(it.id)),
+                _ => Vec::new(),
+            };
+            Some(
+                volumes.into_iter().fold(call.change(name_of)?, |change, id| change.also_about(&name_of(id))),
+            )
         };
         let change = dispatcher.leader.borrow().as_ref().and_then(|leader| leader.look(describe));
         let turn = Turn::new(payload, change.as_ref().map(Change::subjects), call.names_looked_up());

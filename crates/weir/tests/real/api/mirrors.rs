@@ -105,3 +105,34 @@ fn a_platform_runs_a_mirror_and_the_other_site_s_key_only_reads_snapshots() {
     platform.expect(204, &format!("DELETE mirrors/{id}"));
     platform.is_refused(404, "no_such_mirror", &format!("GET mirrors/{id}"));
 }
+
+#[test]
+fn a_request_about_a_mirror_and_one_about_any_of_its_volumes_outdate_each_other() {
+    for cells in [1, 2] {
+        let (east, west) = (start(cells, "movers = 1"), start(1, "movers = 1"));
+        east.run("volume create a b --size 1MiB --cell 0");
+        add_remote(&west, "east", &east);
+        add_remote(&east, "west", &west);
+        let [here, there] = [&east, &west].map(|it| User::new(it, "platform", "p"));
+        let tag_of = |user: &User| user.send_with(None, "GET volumes").etag;
+        let create =
+            r#"PUT volumes/a/mirrors/first {"remote": "east", "rpo_seconds": 60, "together_with": ["b"]}"#;
+        let tag = tag_of(&there);
+        there.expect(204, "DELETE volumes/b");
+        assert_eq!(there.send_with(Some(&tag), create).status, 412);
+        let id = there.expect(202, create)["id"].as_str().unwrap().to_owned();
+        eventually("the first copy", || there.get("mirrors")["items"][0]["lag_seconds"].is_number());
+
+        for late in
+            [format!(r#"PUT mirrors/{id}/role {{"role": "demoted"}}"#), format!("DELETE mirrors/{id}")]
+        {
+            let tag = tag_of(&here);
+            here.expect(204, "DELETE volumes/b/attachments");
+            assert_eq!(here.send_with(Some(&tag), &late).status, 412, "{late}");
+        }
+        let tag = tag_of(&here);
+        east.run("mirror promote a b");
+        assert_eq!(here.send_with(Some(&tag), "DELETE volumes/b/attachments").status, 412);
+        assert_eq!(here.get(&format!("mirrors/{id}"))["role"], "primary");
+    }
+}

@@ -8,8 +8,8 @@ use weir_commands::snapshots::{CreateSnapshots, Creation};
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, ClosedFor};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::AdminError;
 use weir_wire::types::writers::{Attachment, AttachmentId, MadeFor};
+use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use super::leases::BETWEEN_TRIES;
@@ -64,7 +64,9 @@ impl ControllerState {
     ) -> Result<VolumeId, AdminError> {
         let (record, wanted) = (&self.volumes[head].record, to.map_or(Contents::Nothing, Contents::Snapshot));
         let closed = record.closed;
-        let contents = closed.get().expect("only a closed volume loses its contents").contents;
+        let is_open =
+            || refusal!(VolumeInUse, "volume '{}' takes clients, so it keeps its contents", record.info.name);
+        let contents = closed.get().ok_or_else(is_open)?.contents;
         if contents == wanted && record.accepted_loss.get().is_none() {
             return Ok(head);
         }
@@ -75,6 +77,10 @@ impl ControllerState {
         self.volumes.set_closed(&mut self.cx, id, closed.map(|it| Closed { contents: wanted, ..it }));
         self.tidy_after_deletions();
         Ok(id)
+    }
+
+    pub fn volume_filled_by(&self, id: ShipmentId) -> Option<VolumeId> {
+        self.shipping.records.get(&id)?.filled_volume()
     }
 
     pub(super) fn note_contents(&mut self, head: VolumeId, contents: Contents) {
