@@ -24,9 +24,16 @@ pub struct RenameVolume {
     pub from: String,
     pub to: String,
     pub seen: Seen,
+    /// Without force, the step that renames refuses a volume that a client, a mirror or a backup schedule knows by its name.
+    /// A caller that says neither forces it, or has [asked beforehand](CheckNameIsUnused).
+    pub force: Added<12, bool>,
 }
 
 impl RenameVolume {
+    pub fn may_be_refused_for_use(&self) -> bool {
+        self.force.get() == Some(&false)
+    }
+
     pub fn check(&self) -> Result<(), AdminError> {
         check_names(slice::from_ref(&self.to))
     }

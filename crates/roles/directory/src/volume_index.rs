@@ -351,7 +351,7 @@ impl VolumeIndex {
 
     fn record_rename(
         &mut self,
-        RenameVolume { request, from, to, seen }: &RenameVolume,
+        RenameVolume { request, from, to, seen, .. }: &RenameVolume,
         first_stage: Stage,
     ) -> Result<(), AdminError> {
         self.check_seen(seen, std::slice::from_ref(from))?;

@@ -53,7 +53,7 @@ impl Client {
         }
     }
 
-    /// Fails if a rename would take the volume from a client. One that comes after this has the old name held.
+    /// Fails if a rename would take the volume from a client, a mirror or a backup schedule.
     ///
     /// A volume that cannot be found is left to the rename, which may be a repeat.
     pub async fn check_may_rename(&self, volume: &Named) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::slice;
 
 use serde::Serialize;
+use weir_commands::admin::GetClusterVersion;
 use weir_commands::guarded::{GrowIfUnchanged, IfUnchanged, Revisions, VolumeChange};
 use weir_commands::names::RenameVolume;
 use weir_commands::recovery::{AcceptLoss, SignReturned};
@@ -175,18 +176,46 @@ impl Client {
         Ok(self.change_settings(volume, true, plan).await?.1)
     }
 
-    pub async fn rename_volume(&self, request: &RequestId, volume: &Named, to: &str) -> Result<Renamed> {
+    /// Without `force` it is refused if a client, a mirror or a backup schedule knows the volume by its name.
+    pub async fn rename_volume(
+        &self,
+        request: &RequestId,
+        volume: &Named,
+        to: &str,
+        force: bool,
+    ) -> Result<Renamed> {
+        // This look waits for a client that is just leaving, and is the only check before version 12.
+        if !force {
+            self.check_may_rename(volume).await?;
+        }
         let request = request.number("rename", (&volume.name, to));
-        let call = |seen| RenameVolume { request, from: volume.name.clone(), to: to.into(), seen };
+        let call =
+            |seen, force| RenameVolume { request, from: volume.name.clone(), to: to.into(), seen, force };
         match Sighting::in_cluster(self, slice::from_ref(volume)).await {
-            Ok(sighting) if volume.revisions == Revisions::default() => {
-                self.order(&call(sighting.seen)).await?
-            }
             Ok(sighting) => {
-                let id = sighting.ids()?[0].now;
-                self.order_change(self, id, volume.revisions, VolumeChange::Name(call(sighting.seen))).await?
+                let mut said = Added::default();
+                if !force && let Some((cell, _)) = sighting.in_one_cell(slice::from_ref(&volume.name))? {
+                    said = Added::if_switched_on(
+                        cell.ask(&GetClusterVersion { gate: Gate::ALWAYS }).await?,
+                        false,
+                    );
+                }
+                if volume.revisions == Revisions::default() {
+                    self.order(&call(sighting.seen, said)).await?
+                } else {
+                    let id = sighting.ids()?[0].now;
+                    self.order_change(
+                        self,
+                        id,
+                        volume.revisions,
+                        VolumeChange::Name(call(sighting.seen, said)),
+                    )
+                    .await?
+                }
             }
-            Err(missed) => self.unless_repeated(missed, &call(seen([VolumeId::NOBODY]))).await?,
+            Err(missed) => {
+                self.unless_repeated(missed, &call(seen([VolumeId::NOBODY]), Added::default())).await?
+            }
         }
         Ok(Renamed { name: to.into(), old_name: volume.name.clone() })
     }

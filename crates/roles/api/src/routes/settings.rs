@@ -223,7 +223,8 @@ pub struct Renaming {
     name: Name,
     /// By this a repeat knows the volume under its new name.
     lasting_id: Id,
-    /// Renames it even if a client has opened it by its name alone. The old name is then held.
+    /// Renames it even if a client has opened it by its name alone, or it has a mirror or a backup schedule. A name that
+    /// a client knows is then held.
     #[serde(default)]
     force: bool,
 }
@@ -250,10 +251,9 @@ pub async fn rename_volume(
         let [old, new] = [old, new.name.0].map(|name| seen.volume(name));
         if old.name == new.name {
             client.reaffirm_settings(&old).await?;
-        } else if !force {
-            client.check_may_rename(&old).await?;
         }
-        let renamed = client.rename_volume(&client.new_request(), &old, &new.name).await;
+        let force = force || old.name == new.name;
+        let renamed = client.rename_volume(&client.new_request(), &old, &new.name, force).await;
         match (client.volume(&new).await, renamed) {
             (Ok(volume), _) => Ok(volume),
             // Another try may have been given the name, which its cell has yet to hear of.

@@ -193,7 +193,10 @@ impl ControllerState {
         self.cell.check_store(self.cx.now)?;
         self.volumes.check_seen(seen, [&**from])?;
         let id = self.volumes.find(from)?;
-        self.check_allows(id, Action::ForceRename)?;
+        match call.may_be_refused_for_use() {
+            true => self.check_name_unused(id)?,
+            false => self.check_allows(id, Action::ForceRename)?,
+        }
         self.versions.cancel_snapshots_of(&mut self.cx, id);
         self.renamed_with(id).into_iter().for_each(|id| self.hold_name_if_used(id));
         self.volumes.rename(&mut self.cx, &mut self.sessions, id, call);

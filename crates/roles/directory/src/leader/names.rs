@@ -3,11 +3,12 @@
 use std::slice;
 
 use weir_commands::directory::WATCH_EVERY;
-use weir_commands::guarded::IfUnchanged;
+use weir_commands::guarded::{IfUnchanged, Revisions, VolumeChange};
 use weir_commands::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_commands::seen::Bearer;
 use weir_commands::tenants::{Allocation, TenantQuota};
 use weir_commands::turns::Turn;
+use weir_core::compat::Gate;
 use weir_wire::types::{Outcome, VolumeInfo};
 use weir_wire::{AdminError, refusal};
 
@@ -39,6 +40,13 @@ impl Leader {
     }
 
     pub async fn rename(&self, turn: &Turn, call: &RenameVolume) -> Outcome<()> {
+        // A rename that has been recorded cannot be refused any more, so the cell must decide this one first.
+        if call.may_be_refused_for_use() {
+            return self
+                .rename_if_unchanged(turn, call, None)
+                .await
+                .unwrap_or_else(|refusal| Ok(Err(refusal)));
+        }
         if let Err(refusal) = call.check().and(self.learn_all_names().await) {
             return Ok(Err(refusal));
         }
@@ -49,12 +57,12 @@ impl Leader {
         .await
     }
 
-    /// `guarded` is the same call with its revisions.
+    /// `guarded` is the same call with its revisions, if it has any.
     pub(super) async fn rename_if_unchanged(
         &self,
         turn: &Turn,
         call: &RenameVolume,
-        guarded: &IfUnchanged,
+        guarded: Option<&IfUnchanged>,
     ) -> Result<Outcome<()>, AdminError> {
         call.check().and(self.learn_all_names().await)?;
         let (to, mut refusal) = (slice::from_ref(&call.to), None);
@@ -70,7 +78,13 @@ impl Leader {
             if let Err(overtaken) = turn.check() {
                 return Ok(Err(overtaken));
             }
-            refusal = cell.try_to_rename(self, guarded, (&volume.info).into(), hold).await?;
+            let guarded = guarded.cloned().unwrap_or_else(|| IfUnchanged {
+                gate: Gate::early(),
+                volume: volume.info.id,
+                revisions: Revisions::default(),
+                change: VolumeChange::Name(call.clone()),
+            });
+            refusal = cell.try_to_rename(self, &guarded, (&volume.info).into(), hold).await?;
         }
         let not_done = refusal.unwrap_or_else(|| {
             refusal!(NoAnswer, "the cell of '{}' has not confirmed the rename: repeat it", call.from)

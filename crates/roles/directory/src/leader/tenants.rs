@@ -129,7 +129,7 @@ impl Leader {
     ) -> Result<Outcome<()>, AdminError> {
         match &call.change {
             VolumeChange::Tenant(change) => Ok(self.set_tenant(turn, change, Some(call)).await),
-            VolumeChange::Name(change) => self.rename_if_unchanged(turn, change, call).await,
+            VolumeChange::Name(change) => self.rename_if_unchanged(turn, change, Some(call)).await,
             _ => Err(refusal!(InvalidRequest, "that change is for the volume's cell")),
         }
     }

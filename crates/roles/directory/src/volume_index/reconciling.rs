@@ -73,6 +73,7 @@ impl VolumeIndex {
                         from: from.clone(),
                         to: name.clone(),
                         seen: Seen::default(),
+                        force: Default::default(),
                     });
                 }
                 (&Stage::Undeleting { volume, .. }, false) => {

@@ -153,6 +153,6 @@ impl VolumeIndex {
         tracing::warn!(from, to, %cell, "a restored volume is renamed, since another cell has its name");
         let stage = Stage::Renaming { from: from.into() };
         self.set(&to, Some(Entry { cell, request: Some(request), stage }));
-        RenameVolume { request, from: from.into(), to, seen: Seen::default() }
+        RenameVolume { request, from: from.into(), to, seen: Seen::default(), force: Default::default() }
     }
 }

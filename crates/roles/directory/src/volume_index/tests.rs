@@ -87,7 +87,13 @@ fn a_name_that_is_only_held_is_given_or_freed_by_the_next_list() {
     for (listed, gone) in [("a", "b"), ("b", "a")] {
         let mut volume_index = VolumeIndex::default();
         volume_index.reconcile(CELL, &volume_list(&["a"]));
-        let rename = RenameVolume { request: 2, from: "a".into(), to: "b".into(), seen: Seen::default() };
+        let rename = RenameVolume {
+            request: 2,
+            from: "a".into(),
+            to: "b".into(),
+            seen: Seen::default(),
+            force: Default::default(),
+        };
         volume_index.hold_for_rename(CELL, &rename).unwrap();
         assert!(volume_index.delete(&["a".into()]).is_err());
         let mut volume_index = after_a_crash(volume_index);
@@ -127,12 +133,24 @@ fn both_names_of_a_renamed_volume_are_held_until_its_cell_is_seen_with_the_new_o
     let mut volume_index = VolumeIndex::default();
     volume_index.reconcile(CELL, &volume_list(&["a"]));
     volume_index
-        .rename(&RenameVolume { request: 2, from: "a".into(), to: "b".into(), seen: Default::default() })
+        .rename(&RenameVolume {
+            request: 2,
+            from: "a".into(),
+            to: "b".into(),
+            seen: Default::default(),
+            force: Default::default(),
+        })
         .unwrap();
     let mut volume_index = after_a_crash(volume_index);
     assert!(
         volume_index
-            .rename(&RenameVolume { request: 3, from: "a".into(), to: "c".into(), seen: Default::default() })
+            .rename(&RenameVolume {
+                request: 3,
+                from: "a".into(),
+                to: "c".into(),
+                seen: Default::default(),
+                force: Default::default()
+            })
             .is_err()
     );
     assert!(["a", "b"].iter().all(|&name| volume_index.delete(&[name.into()]).is_err()));
@@ -189,7 +207,13 @@ fn a_list_of_changes_frees_only_the_names_that_it_calls_gone_and_what_is_pending
     volume_index.reconcile(CELL, &volume_list(&["doomed", "kept", "old"]));
     volume_index.create(&call(1), &[CELL]);
     volume_index.delete(&["doomed".into()]).unwrap();
-    let rename = RenameVolume { request: 2, from: "old".into(), to: "new".into(), seen: Default::default() };
+    let rename = RenameVolume {
+        request: 2,
+        from: "old".into(),
+        to: "new".into(),
+        seen: Default::default(),
+        force: Default::default(),
+    };
     volume_index.rename(&rename).unwrap();
     for _ in 0..2 {
         let ordered = volume_index.reconcile(CELL, &changes(&[], &[])).unwrap();

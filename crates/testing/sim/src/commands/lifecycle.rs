@@ -326,8 +326,10 @@ impl Disk {
 
     async fn rename(&mut self) {
         let (request, to) = (self.operator.client.new_request(), self.expect_new_name());
-        self.insist_with_guard("rename", async |it, named| it.rename_volume(&request, named, &to.name).await)
-            .await;
+        self.insist_with_guard("rename", async |it, named| {
+            it.rename_volume(&request, named, &to.name, true).await
+        })
+        .await;
         (self.volume, self.guest) = (to, None);
     }
 

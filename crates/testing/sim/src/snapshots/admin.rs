@@ -287,6 +287,7 @@ impl Admin {
             from: volume.name.clone(),
             to: to.into(),
             seen: Default::default(),
+            force: Default::default(),
         };
         tracing::info!(?call);
         while let Err(why) = self.front.call(&call).await {

@@ -105,7 +105,7 @@ pub enum Command {
     Rename {
         name: String,
         new_name: String,
-        /// Rename it under such a client too. The old name is then held
+        /// Rename it under such a client too, whose name is then held, or with a mirror or a backup schedule
         #[arg(long)]
         force: bool,
     },
@@ -190,10 +190,8 @@ impl Command {
                 output.show(&reserved, || format!("Reserved for {}: {size}.", reserved.name))
             }
             Self::Rename { name, new_name, force } => {
-                if !force {
-                    client.check_may_rename(&(&name).into()).await?;
-                }
-                let renamed = client.rename_volume(&client.new_request(), &name.into(), &new_name).await?;
+                let renamed =
+                    client.rename_volume(&client.new_request(), &name.into(), &new_name, force).await?;
                 output.show(&renamed, || format!("{} is {new_name} now.", renamed.old_name))
             }
             Self::SetTenant(change) => change.run(client, output).await,

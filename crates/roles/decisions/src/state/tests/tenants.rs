@@ -43,6 +43,7 @@ fn a_rename_takes_the_snapshots_along_and_leaves_the_owner_alone() {
         from: "v".into(),
         to: to.into(),
         seen: Default::default(),
+        force: Default::default(),
     };
     assert!(["v2", "v", "a@b"].iter().all(|to| rig.cell.rename_volume(&rename(100, to)).is_err()));
     (0..2).for_each(|_repeat| rig.cell.rename_volume(&rename(100, "w")).unwrap());
@@ -208,7 +209,13 @@ fn the_directory_is_told_only_of_the_names_that_have_changed() {
     let volume = rig.create("d", copies(3)).unwrap();
     changes_only(rig, &[], |rig| _ = rig.write(head, 1));
     changes_only(rig, &["n"], |rig| _ = rig.create("n", copies(3)).unwrap());
-    let rename = RenameVolume { request: 100, from: "n".into(), to: "m".into(), seen: Default::default() };
+    let rename = RenameVolume {
+        request: 100,
+        from: "n".into(),
+        to: "m".into(),
+        seen: Default::default(),
+        force: Default::default(),
+    };
     changes_only(rig, &["m", "n"], |rig| rig.cell.rename_volume(&rename).unwrap());
     changes_only(rig, &["m"], |rig| begin_to_give(rig, "m", "red").unwrap());
     changes_only(rig, &["m"], |rig| rig.run(1.0));

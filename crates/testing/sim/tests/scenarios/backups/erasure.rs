@@ -56,7 +56,9 @@ fn a_volume_s_backup_keeps_nothing_of_a_namesake_s() {
     let left = back_up(&site, &first);
     first.disconnect();
     cluster.world.run_for(SECOND);
-    cluster.wait("a rename", client.rename_volume(&client.new_request(), &"golden".into(), "old")).unwrap();
+    cluster
+        .wait("a rename", client.rename_volume(&client.new_request(), &"golden".into(), "old", true))
+        .unwrap();
     let kept = back_up(&site, &site.create("golden", 32 * MIB));
     check_leaves_only(&site, &[left], &kept, 0);
 }

@@ -66,7 +66,9 @@ fn a_namesake_of_a_volume_inherits_none_of_its_blocks_and_a_renamed_one_keeps_it
     back_up(&site, &disk);
     disk.disconnect();
     cluster.world.run_for(crate::SECOND);
-    cluster.wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "old")).unwrap();
+    cluster
+        .wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "old", true))
+        .unwrap();
     let (renamed, packs) = (Disk::new("old", disk.contents.take()), paths_with(&site, "/packs/"));
     site.check(&back_up(&site, &renamed));
     assert_eq!(paths_with(&site, "/packs/"), packs);

@@ -106,7 +106,9 @@ fn a_deleted_backup_is_not_the_newest_even_if_its_volume_has_been_renamed_in_ano
     set(&site, Some(Plan { every_seconds: 100, keep: 2 }));
     cluster.world.run_for(110 * SECOND);
     let newest = schedule(&site).newest.unwrap();
-    cluster.wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "old")).unwrap();
+    cluster
+        .wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "old", true))
+        .unwrap();
     cluster.wait("a deletion", client.delete_backup(&client.new_request(), Site::TARGET, &newest)).unwrap();
     cluster.process(Machine::Mover(0)).crash();
     let after = schedule(&site);

@@ -242,7 +242,13 @@ fn check_a_restored_name_is_found(before: Option<Duration>, after: Option<Durati
     assert!(create(&cluster, "db", 0));
     cluster.stop_gateway(0);
     let backup = cluster.stores[0].image();
-    let rename = RenameVolume { request: 1, from: "db".into(), to: "new".into(), seen: Default::default() };
+    let rename = RenameVolume {
+        request: 1,
+        from: "db".into(),
+        to: "new".into(),
+        seen: Default::default(),
+        force: Default::default(),
+    };
     cluster.ask_front(&rename).unwrap();
     before.into_iter().for_each(|time| cluster.world.run_for(time));
     cluster.process(Controller(0)).crash();
@@ -304,6 +310,7 @@ fn a_name_that_two_restored_cells_have_leads_to_neither_until_one_volume_has_bee
                 from: "db".into(),
                 to: to.into(),
                 seen: Default::default(),
+                force: Default::default(),
             })
         };
         rename(1, "retired").unwrap();
@@ -369,7 +376,13 @@ fn neither_of_two_volumes_that_share_a_name_is_served_before_a_directory_has_che
 
     cluster.heal();
     cluster.world.run_for(10 * SECOND);
-    let rename = RenameVolume { request: 1, from: "db".into(), to: "other".into(), seen: Default::default() };
+    let rename = RenameVolume {
+        request: 1,
+        from: "db".into(),
+        to: "other".into(),
+        seen: Default::default(),
+        force: Default::default(),
+    };
     cluster.ask_front(&rename).unwrap();
     assert_eq!(["db", "other"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
@@ -383,7 +396,13 @@ fn neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed
     assert_eq!(opens(&cluster, "db"), None);
 
     cluster.heal();
-    let rename = RenameVolume { request: 1, from: "db".into(), to: "other".into(), seen: Default::default() };
+    let rename = RenameVolume {
+        request: 1,
+        from: "db".into(),
+        to: "other".into(),
+        seen: Default::default(),
+        force: Default::default(),
+    };
     cluster.ask_front(&rename).unwrap();
     assert_eq!(["db", "other"].map(|name| opens(&cluster, name)), [Some(true); 2]);
     assert!(!(0..2).any(|cell| warns_of(&cluster, cell, "such as")));
@@ -401,6 +420,7 @@ fn a_volume_that_is_created_after_a_restore_is_a_new_one() {
                 from: "db".into(),
                 to: "db-old".into(),
                 seen: Default::default(),
+                force: Default::default(),
             })
             .unwrap();
     });
@@ -422,8 +442,13 @@ fn a_creation_that_its_cell_refuses_holds_up_no_other_change() {
     cluster.destroy(0);
     cluster.forget(0);
     let create = vec![too_wide, creation(&cluster, "narrow", 0)];
-    let rename =
-        vec![RenameVolume { request: 1, from: "db".into(), to: "b".into(), seen: Default::default() }];
+    let rename = vec![RenameVolume {
+        request: 1,
+        from: "db".into(),
+        to: "b".into(),
+        seen: Default::default(),
+        force: Default::default(),
+    }];
     let refusal = cluster.ask(&ChangeVolumes { create, rename, ..ChangeVolumes::empty(permit) }).unwrap_err();
     assert_eq!(refusal.code, ErrorCode::TooFewFailureDomains, "{refusal}");
     assert_eq!(cluster.ask(&ListNames), ["b", "narrow"]);
@@ -752,7 +777,13 @@ fn a_directory_deletes_renames_and_creates_nothing_in_another_cluster_at_its_cel
 
     let deletion = DeleteVolumes { names: vec!["db".into()], force: true, seen: Default::default() };
     let deleted = cluster.wait("an answer", stranger.try_once(&deletion, 15 * SECOND)).unwrap();
-    let rename = RenameVolume { request: 1, from: "web".into(), to: "b".into(), seen: Default::default() };
+    let rename = RenameVolume {
+        request: 1,
+        from: "web".into(),
+        to: "b".into(),
+        seen: Default::default(),
+        force: Default::default(),
+    };
     let _refused = cluster.wait("an answer", stranger.try_once(&rename, 15 * SECOND));
     create_at(&cluster, Directory(1), "new", 1);
     assert_eq!(cluster.ask_cell(1, &ListNames), ["db", "web"]);

@@ -133,7 +133,7 @@ impl Command {
             Self::Tenant => client.set_tenant(volume, Some("blue".into())).await.map(drop),
             Self::Rename => {
                 let request = weir_admin::RequestId(name.clone());
-                client.rename_volume(&request, volume, &format!("{name}-renamed")).await.map(drop)
+                client.rename_volume(&request, volume, &format!("{name}-renamed"), true).await.map(drop)
             }
             Self::Migrate => attach("target", AttachMode::Migrate).await,
             Self::ForceAttach => attach("forced", AttachMode::Force).await,

@@ -72,7 +72,9 @@ fn an_identity_and_a_hold_outlast_a_failover_a_rename_and_a_rollback_and_pass_to
     let before = show(&desk, "disk@a");
     cluster.restart(cluster.active_controller());
     cluster.world.run_for(10 * SECOND);
-    cluster.wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "new")).unwrap();
+    cluster
+        .wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "new", true))
+        .unwrap();
     cluster
         .wait("a rollback", client.roll_back(&client.new_request(), &[show(&desk, "new@a").found()]))
         .unwrap();

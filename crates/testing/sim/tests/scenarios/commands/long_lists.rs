@@ -40,7 +40,7 @@ fn a_list_in_parts_has_each_volume_once_although_they_are_renamed_meanwhile() {
     let mut listing = pin!(client.list_volumes());
     let listed = (0..VOLUMES).rev().find_map(|nth| {
         let (request, from, to) = (client.new_request(), format!("v{nth:05}").into(), format!("a{nth}"));
-        cluster.wait("a rename", client.rename_volume(&request, &from, &to)).unwrap();
+        cluster.wait("a rename", client.rename_volume(&request, &from, &to, true)).unwrap();
         cluster.world.try_block_on(MILLISECOND / 100, &mut listing)
     });
     let listed = listed.unwrap().unwrap().items;

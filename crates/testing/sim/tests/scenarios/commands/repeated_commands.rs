@@ -42,7 +42,13 @@ fn see(cluster: &Cluster, name: &str) -> Seen {
 }
 
 fn rename(cluster: &Cluster, request: u64, from: &str, to: &str) -> RenameVolume {
-    let call = RenameVolume { request, from: from.into(), to: to.into(), seen: see(cluster, from) };
+    let call = RenameVolume {
+        request,
+        from: from.into(),
+        to: to.into(),
+        seen: see(cluster, from),
+        force: Default::default(),
+    };
     cluster.ask_front(&call).unwrap();
     call
 }

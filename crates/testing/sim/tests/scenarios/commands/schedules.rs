@@ -69,7 +69,9 @@ fn a_schedule_goes_on_after_a_rename_and_a_rollback_but_not_in_a_clone() {
     let Desk { cluster, client } = &desk;
     schedule(&desk, "disk", Some(2));
     cluster.world.run_for(10 * SECOND);
-    cluster.wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "new")).unwrap();
+    cluster
+        .wait("a rename", client.rename_volume(&client.new_request(), &"disk".into(), "new", true))
+        .unwrap();
     let first = cluster.wait("a lookup", client.find_snapshots(&["new@auto-1".into()])).unwrap();
     cluster.wait("a rollback", client.roll_back(&client.new_request(), &first)).unwrap();
     let clone = weir_commands::snapshots::CloneSnapshot {

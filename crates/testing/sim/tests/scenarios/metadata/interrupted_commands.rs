@@ -80,7 +80,7 @@ fn a_guarded_rename_can_be_repeated() {
         let seen = cluster.wait("a look", client.volume(&"disk".into())).unwrap();
         let revisions = Revisions { settings: Some(seen.settings_revision), ..Revisions::default() };
         let (named, request) = (Named { revisions, ..seen.named() }, client.new_request());
-        let rename = || client.rename_volume(&request, &named, "new");
+        let rename = || client.rename_volume(&request, &named, "new", true);
         let (one, other) = cluster.wait("two tries", futures::future::join(rename(), rename()));
         for refusal in [one.err(), other.err()].into_iter().flatten() {
             assert!(refusal.class.is_worth_retrying(), "{refusal:?}, with {cells} cells");

@@ -142,7 +142,7 @@ fn a_forced_rename_at_any_moment_either_calls_the_move_off_or_fails() {
         let (client, mut disk) = (&site.client, written(&site, "v"));
         start(&site, "v");
         site.cluster.world.run_for(step * SECOND / 12);
-        let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w").await);
+        let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w", true).await);
         match site.cluster.wait("a rename", rename) {
             Ok(_) => disk.name = "w".into(),
             Err(why) => assert_ne!(why.code, ErrorCode::NoSuchVolume, "step {step}"),
@@ -266,7 +266,7 @@ fn a_volume_that_has_moved_and_been_renamed_is_not_said_to_be_deleted() {
     let old = describe(&site, "v").named();
     start(&site, "v");
     site.await_end_of_moves();
-    let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w").await);
+    let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w", true).await);
     cluster.wait("a rename", rename).unwrap();
 
     let delete = |volume| cluster.wait("a deletion", client.ensure_deleted(volume, true, true, true));
@@ -302,7 +302,7 @@ fn a_snapshot_that_has_moved_is_not_said_to_be_deleted() {
     let old = named("v@s");
     move_wholly(&site, "v", SECOND_CELL);
     assert_eq!(delete(&old).unwrap_err().code, ErrorCode::VolumeChanged);
-    let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w").await);
+    let rename = site.surely(async |request| client.rename_volume(request, &"v".into(), "w", true).await);
     cluster.wait("a rename", rename).unwrap();
     assert_eq!(delete(&old).unwrap_err().code, ErrorCode::VolumeChanged);
     delete(&named("w@s")).unwrap();

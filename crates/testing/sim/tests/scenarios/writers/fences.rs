@@ -399,7 +399,15 @@ fn nothing_calls_off_a_forced_deletion_that_has_begun_to_disconnect_the_guest() 
                 .err(),
             cluster.ask(&GrowVolume { name: name(), size_bytes: 1 << 20, seen: seen() }).err(),
             cluster.ask(&ChangePolicy { name: name(), policy: copies(2), seen: seen() }).err(),
-            cluster.ask(&RenameVolume { request: 2, from: name(), to: "other".into(), seen: seen() }).err(),
+            cluster
+                .ask(&RenameVolume {
+                    request: 2,
+                    from: name(),
+                    to: "other".into(),
+                    seen: seen(),
+                    force: Default::default(),
+                })
+                .err(),
             cluster.ask(&SetTenant { name: name(), tenant: Some("blue".into()), seen: seen() }).err(),
         ];
         cluster.process(Gateway(1)).resume();

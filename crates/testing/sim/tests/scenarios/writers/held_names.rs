@@ -45,7 +45,13 @@ fn create_in(cluster: &Cluster, name: &str, cell: usize) -> Result<(), ErrorCode
 fn rename(cluster: &Cluster, from: &str, to: &str) -> Result<(), ErrorCode> {
     let (request, seen) = (cluster.world.host().random(), Default::default());
     cluster
-        .ask_front(&RenameVolume { request, from: from.into(), to: to.into(), seen })
+        .ask_front(&RenameVolume {
+            request,
+            from: from.into(),
+            to: to.into(),
+            seen,
+            force: Default::default(),
+        })
         .map_err(|why| why.code)
 }
 

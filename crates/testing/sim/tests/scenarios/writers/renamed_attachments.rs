@@ -25,6 +25,7 @@ fn reconnect(controllers: usize, commit_time: Duration, is_name_taken_again: boo
             from: "disk".into(),
             to: "renamed".into(),
             seen: Default::default(),
+            force: Default::default(),
         })
         .unwrap();
     if is_name_taken_again {
@@ -60,7 +61,15 @@ fn the_uri_of_a_renamed_volume_needs_neither_the_directory_nor_the_cell_that_has
         let uri = cluster.wait("an attachment", attaching.attach(0, AttachMode::Exclusive)).unwrap();
         let other_cell = (cluster.report_on(&volume).info.id.cell.0 + 1) % 3;
         let (from, to) = ("disk".into(), "renamed".into());
-        cluster.ask_front(&RenameVolume { request: 1, from, to, seen: Default::default() }).unwrap();
+        cluster
+            .ask_front(&RenameVolume {
+                request: 1,
+                from,
+                to,
+                seen: Default::default(),
+                force: Default::default(),
+            })
+            .unwrap();
         let down = match is_name_taken_again {
             true => {
                 assert!(create(&cluster, "disk", other_cell));

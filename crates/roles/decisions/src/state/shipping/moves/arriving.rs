@@ -216,7 +216,13 @@ impl ControllerState {
         self.open_volume(head);
         self.volumes.set_former_ids(&mut self.cx, head, Added::new(gate, former_ids));
         let from = self.volumes[head].record.info.name.clone();
-        let rename = RenameVolume { request: named_by, from, to: info.name.clone(), seen: Added::default() };
+        let rename = RenameVolume {
+            request: named_by,
+            from,
+            to: info.name.clone(),
+            seen: Added::default(),
+            force: Added::default(),
+        };
         // A rename disowns the clones of whatever had the name before, but these are the volume's own.
         let identity = self.volumes[head].record.volume_identity();
         let own = self
