@@ -1,5 +1,6 @@
 //! The state machine against nodes that are only lists of pieces.
 
+mod actions;
 mod beginnings;
 mod busy_logs;
 mod conversions_that_fit;
