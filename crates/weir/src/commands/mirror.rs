@@ -65,7 +65,8 @@ pub enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// End a mirror at this site. Its volumes become ordinary ones, and a standby holds the newest state that has wholly arrived
+    /// End a mirror at this site. Its volumes become ordinary ones, and a standby holds the newest state that has wholly arrived.
+    /// A standby must hear first that the other site takes writes
     End {
         #[command(flatten)]
         which: Which,
@@ -155,7 +156,10 @@ impl Command {
                 (which, MirrorChange::Wish(Wish::FailBack))
             }
             Self::End { which, consent } => {
-                consent.obtain(&format!("stop mirroring {} for good", some_of(&which.volumes)))?;
+                consent.obtain(&format!(
+                    "stop mirroring {} for good, and open a standby without the writes of its lag",
+                    some_of(&which.volumes)
+                ))?;
                 (which, MirrorChange::End)
             }
         };

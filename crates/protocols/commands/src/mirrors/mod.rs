@@ -168,7 +168,7 @@ pub struct MirrorReport {
     /// The first site learns this only if it has a remote that leads to the second.
     pub remote: Option<String>,
     pub rpo_seconds: u32,
-    /// The age of the newest state that both sites have.
+    /// The age of the newest state that both sites have. A standby has none while it has lost blocks, or has another name than its source.
     pub lag_seconds: Option<f64>,
     pub is_overdue: bool,
     /// What holds it up, or needs an operator.

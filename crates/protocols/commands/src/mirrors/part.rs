@@ -49,6 +49,11 @@ impl Part {
         self.receives() || self == Self::Rejoining
     }
 
+    /// Whether this site's volumes take clients, so that the other one's older state would not be the only open one.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Primary | Self::Ended)
+    }
+
     /// A state `is_last` if it was taken after the fence of the present demotion.
     pub fn called_by(self, other: Self, is_last: impl FnOnce(Ticket) -> bool) -> Self {
         match (self, other) {

@@ -43,7 +43,7 @@ pub struct MirrorRecord {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// This is shown only while there is no such volume.
+    /// At a standby it is the name of the other site's volume. It is shown while there is no such volume here.
     pub name: String,
     /// Its lasting identifier, once it has been created.
     pub volume: Option<VolumeId>,

@@ -13,7 +13,7 @@ use crate::Cluster;
 
 impl Cluster {
     /// Returns `None` if the cell's store is empty or damaged.
-    pub(crate) fn records_of(&self, cell: usize) -> Option<Records> {
+    pub fn records_of(&self, cell: usize) -> Option<Records> {
         let (host, copy) = (self.world.host(), MemoryStore::default());
         copy.replace(self.stores[cell].image());
         let backup = self.wait("a backup", weir_metastore::backup(&host, copy.connect(&host, "check")));

@@ -3,6 +3,7 @@
 mod contents;
 mod kills;
 mod parts;
+mod soundness;
 
 use weir_commands::mirrors::MirrorChange;
 use weir_sim::Shape;

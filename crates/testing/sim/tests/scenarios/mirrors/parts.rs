@@ -1,11 +1,16 @@
 //! Who may write, and what the commands refuse.
 
+use weir_commands::admin::ListClients;
 use weir_commands::mirrors::MirrorChange::{self, Demote, End, Force};
-use weir_commands::mirrors::{Part, Wish};
+use weir_commands::mirrors::{Founding, Letter, MirrorId, Part, Wish};
+use weir_commands::names::UndeleteVolume;
 use weir_commands::recovery::AcceptLoss;
+use weir_commands::volumes::{AttachmentChange, ChangeAttachments};
 use weir_core::compat::Gate;
-use weir_sim::Machine::{Controller, Mover};
+use weir_sim::Machine::{Controller, Gateway, Mover};
+use weir_sim::backups::Site;
 use weir_sim::mirrors::{EAST, Pair, WEST};
+use weir_sim::{Cluster, Shape};
 use weir_wire::ErrorCode::{self, MirrorConflict, RemoteUnavailable};
 use weir_wire::WarningCode;
 
@@ -13,8 +18,8 @@ use super::{MIB, check_is_exact, mirrored, new_pair, shape, try_change, write};
 use crate::metadata::restores::{back_up, restore};
 use crate::{SECOND, plain_client};
 
-const PROMOTE: MirrorChange = MirrorChange::Wish(Wish::Promote);
-const FAIL_BACK: MirrorChange = MirrorChange::Wish(Wish::FailBack);
+pub const PROMOTE: MirrorChange = MirrorChange::Wish(Wish::Promote);
+pub const FAIL_BACK: MirrorChange = MirrorChange::Wish(Wish::FailBack);
 
 fn open_sites(pair: &Pair) -> [bool; 2] {
     [EAST, WEST].map(|site| pair.wait("a client", pair.takes_clients(site)))
@@ -28,7 +33,7 @@ fn create(pair: &Pair, names: &[&str]) -> Result<(), ErrorCode> {
         .map_err(|why| why.code)
 }
 
-fn accept_losses(pair: &Pair, site: usize) {
+pub fn accept_losses(pair: &Pair, site: usize) {
     let cluster = &pair.sites[site].cluster;
     cluster.wait_until("status to advise", || cluster.status().warns(WarningCode::LossAwaitsAcceptance));
     for volume in cluster.volumes() {
@@ -262,4 +267,98 @@ fn a_mirrored_volume_keeps_its_tenant_at_both_sites() {
         seen: Default::default(),
     };
     pair.sites.iter().for_each(|it| assert_eq!(it.cluster.ask(&call).unwrap_err().code, MirrorConflict));
+}
+
+#[test]
+fn a_standby_is_not_opened_by_an_end_while_the_newest_writes_may_lie_at_a_closed_site() {
+    let pair = mirrored();
+    let east = &pair.sites[EAST].cluster;
+    east.process(Controller(0)).crash();
+    assert_eq!(try_change(&pair, WEST, End), Err(RemoteUnavailable));
+    east.heal();
+    pair.wait("a demotion", pair.change(EAST, Demote)).unwrap();
+    assert_eq!(try_change(&pair, WEST, End), Err(MirrorConflict));
+    east.world.run_for(30 * SECOND);
+    assert_eq!(open_sites(&pair), [false, false]);
+
+    // With the operator's word it is, and the demoted site says how it is opened.
+    [Force, End].into_iter().for_each(|change| try_change(&pair, WEST, change).unwrap());
+    let warning = || east.status().warning(WarningCode::MirrorNeedsOperator).map(|it| it.message.clone());
+    east.wait_until("a warning", || warning().is_some_and(|it| it.contains("`weir mirror end` opens")));
+    assert_eq!(open_sites(&pair), [false, true]);
+    try_change(&pair, EAST, End).unwrap();
+    assert_eq!(open_sites(&pair), [true, true]);
+}
+
+#[test]
+fn a_volume_that_was_deleted_while_demoted_is_open_when_it_comes_back_after_the_end() {
+    let site = Site::without_target(Cluster::new(0, Shape { keep_deleted: 3600 * SECOND, ..shape() }));
+    let (Site { client, cluster }, volume) = (&site, site.create("b", MIB));
+    // The standby asks for no state, so the volume gets no snapshot.
+    let (gate, id, described) = (Gate::early(), MirrorId(7), cluster.volumes().remove(0));
+    let founding = Founding {
+        store: *described.anchored_in.get().unwrap(),
+        volumes: vec![described.info.id],
+        tenants: vec![None],
+    };
+    let letter = Letter {
+        gate,
+        mirror: id,
+        is_from_first: false,
+        cell: Default::default(),
+        part: Part::Standby,
+        rpo_seconds: 60,
+        founding: Some(founding),
+        has: Vec::new(),
+        ask: None,
+        shipped_bytes: 0,
+    };
+    cluster.ask(&letter).unwrap();
+    cluster.wait("a demotion", client.change_mirror(id, Demote, None)).unwrap();
+    cluster.wait("a deletion", client.ensure_deleted(&"b".into(), false, false, false)).unwrap();
+    cluster.wait("the end", client.change_mirror(id, End, None)).unwrap();
+    cluster.ask(&UndeleteVolume { request: 1, volume: described.info.id, name: "b".into() }).unwrap();
+    assert_eq!(cluster.volumes()[0].closed_for.get(), None);
+    site.scribble(&volume, 1);
+}
+
+#[test]
+fn a_demotion_turns_away_a_client_whose_handshake_is_under_way() {
+    let pair = mirrored();
+    let east = &pair.sites[EAST].cluster;
+    pair.disks[1].disconnect();
+    let first = plain_client(east, 1, "b");
+    pair.wait("a write", first.write(0, pair.wait("a read", first.read(0, 4096)).unwrap())).unwrap();
+    drop(first);
+    east.process(Gateway(1)).pause();
+    let (host, address) = (pair.host(EAST), Gateway(0).nbd_address());
+    let mut handshake = Box::pin(weir_nbd::Client::connect(host, &address, "b"));
+    assert!(east.world.try_block_on(SECOND / 2, &mut handshake).is_none(), "it waits for the owner");
+    let (demotion, late) = pair.wait("both", futures::future::join(pair.change(EAST, Demote), handshake));
+    demotion.unwrap();
+    east.heal();
+    assert!(
+        !late.is_ok_and(|it| matches!(east.world.try_block_on(30 * SECOND, it.read(0, 4096)), Some(Ok(_))))
+    );
+}
+
+#[test]
+fn nobody_is_shown_the_mover_s_attachment_and_no_command_ends_it() {
+    let pair = new_pair();
+    let west = &pair.sites[WEST].cluster;
+    let attachments = |id| west.records_of(0).unwrap().volumes[&id].writers.attachments.clone();
+    let volume = west.volumes()[0].info.id;
+    let is_served = || !west.ask(&ListClients { volumes: vec![volume] }).clients.is_empty();
+    while !is_served() {}
+    west.process(Mover(0)).pause();
+    let before = attachments(volume);
+    let token = before.holder.as_ref().expect("the mover is attached").id;
+    assert_eq!(west.volumes()[0].attachments.all().count(), 0);
+    let clients = west.ask(&ListClients { volumes: vec![volume] }).clients;
+    assert!(clients.iter().all(|(_, it)| it.attachment.get() != Some(&Some(token))), "{clients:?}");
+    west.ask(&ChangeAttachments { volume, revision: before.revision, change: AttachmentChange::Detach })
+        .unwrap();
+    assert_eq!(attachments(volume), before);
+    west.heal();
+    check_is_exact(&pair);
 }

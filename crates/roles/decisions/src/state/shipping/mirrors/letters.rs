@@ -8,7 +8,7 @@ use weir_commands::mirrors::{Ask, Letter, MirrorId, Part, Reply};
 use weir_commands::shipments::{Found, Question};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
-use super::{ControllerState, Mirror};
+use super::{Aim, ControllerState, Mirror};
 use crate::records::MirrorRecord;
 
 /// While this many inquiries are open, only a mirror for which an operator waits sends a letter. Those whose last letter has had no
@@ -39,7 +39,7 @@ impl ControllerState {
     pub(super) fn write_if_due(&mut self, id: MirrorId) {
         let mirror @ Mirror { record, letter: None, .. } = self.mirror(id) else { return };
         let most = if mirror.silence.is_some() { MAX_LETTERS / 2 } else { MAX_LETTERS };
-        let has_room = self.shipping.inquiries.len() < most || mirror.wish(self.cx.now).is_some();
+        let has_room = self.shipping.inquiries.len() < most || mirror.aim(self.cx.now).is_some();
         // The first site would keep snapshots for standbys that a command has failed to create.
         let is_unborn = record.part != Part::Ended && record.members.iter().any(|it| it.volume.is_none());
         let has_told = record.part == Part::Ended && mirror.other.is_some();
@@ -102,6 +102,9 @@ impl ControllerState {
                 mirror.next_letter_at = now + if is_passing { AFTER_SILENCE } else { pause };
                 mirror.other = (why.code == ErrorCode::NoSuchMirror).then_some(Part::Ended);
                 mirror.silence = Some(why.clone());
+                if mirror.other == Some(Part::Ended) && mirror.aim(now) == Some(Aim::End) {
+                    return self.end_beside(id, Part::Ended);
+                }
                 return self.refuse_for_silence(id, why);
             }
         };
@@ -109,7 +112,12 @@ impl ControllerState {
         if mirror.record.remote.is_none() || mirror.record.founding.is_some() {
             self.change_record(id, |it| (it.remote, it.founding) = (Some(remote), None));
         }
+        self.drop_broken_states(id);
+        self.note_names_there(id, &reply);
         self.settle_part(id, &reply);
+        if self.mirror(id).aim(now) == Some(Aim::End) {
+            self.end_beside(id, reply.part);
+        }
         if self.mirror(id).record.part == Part::Standby {
             self.take_offer(id, reply);
         }

@@ -1,13 +1,14 @@
 //! The leader's part in mirrors. [`Part`] says which site may write, and `journal/mirrors.md` has the design.
 //!
 //! [`letters`] has what the two sites tell each other, [`sending`] takes the states that the standby asks for, and [`receiving`]
-//! fetches them. [`parts`] has the changes of a site's part.
+//! fetches them. [`parts`] has the changes of a site's part, and [`soundness`] says whether a state may be relied on.
 
 mod letters;
 mod parts;
 mod receiving;
 mod reports;
 mod sending;
+mod soundness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -57,10 +58,21 @@ struct Mirror {
     cut: Option<sending::Cut>,
     wish: Option<Wanted>,
     may_have_surplus: bool,
+    watch: soundness::Watch,
+    /// How far the month's comparison has come, by the cell's clock.
+    compared_until: Option<Duration>,
+}
+
+/// What an operator wants, and needs the other site's word for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Aim {
+    Part(Wish),
+    /// A standby is to be opened as it is.
+    End,
 }
 
 struct Wanted {
-    wish: Wish,
+    aim: Aim,
     request: u64,
     asked_at: Instant,
     /// That this site is the primary does not show that it has every write.
@@ -70,10 +82,14 @@ struct Wanted {
 
 impl Mirror {
     fn wish(&self, now: Instant) -> Option<Wish> {
+        if let Some(Aim::Part(wish)) = self.aim(now) { Some(wish) } else { None }
+    }
+
+    fn aim(&self, now: Instant) -> Option<Aim> {
         self.wish
             .as_ref()
             .filter(|it| it.refusal.is_none() && !it.is_granted && now - it.asked_at < WISH_LASTS)
-            .map(|it| it.wish)
+            .map(|it| it.aim)
     }
 
     fn refuse_wish(&mut self, why: AdminError) {
@@ -93,7 +109,11 @@ impl Mirrors {
         mirrors
     }
 
-    fn insert(&mut self, id: MirrorId, record: MirrorRecord) {
+    fn insert(&mut self, id: MirrorId, mut record: MirrorRecord) {
+        if record.members.is_empty() {
+            tracing::error!(mirror = %id, "a mirror's record names no volume, so it is ended");
+            (record.part, record.points, record.round) = (Part::Ended, Vec::new(), None);
+        }
         let volumes = record.members.iter().filter_map(|it| it.volume).filter(|_| record.part != Part::Ended);
         self.of_volumes.extend(volumes.map(|volume| (volume, id)));
         let mirror = Mirror {
@@ -109,6 +129,8 @@ impl Mirrors {
             cut: None,
             wish: None,
             may_have_surplus: true,
+            watch: Default::default(),
+            compared_until: None,
         };
         self.all.insert(id, mirror);
     }
@@ -194,6 +216,7 @@ impl ControllerState {
     fn visit_mirror(&mut self, id: MirrorId) {
         let Some(Mirror { record, .. }) = self.shipping.mirrors.all.get(&id) else { return };
         let (part, age) = (record.part, self.moment().clock.saturating_sub(record.since.clock));
+        self.drop_broken_states(id);
         match part {
             Part::Ended => {}
             _ if age > CREATED_WITHIN && self.has_no_volume_left(id) => self.set_part(id, Part::Ended),

@@ -5,11 +5,11 @@ use weir_commands::mirrors::{
     check_rpo,
 };
 use weir_commands::volumes::ClosedFor;
-use weir_core::CellId;
 use weir_core::compat::{Added, Gate};
+use weir_core::{CellId, VolumeId};
 use weir_wire::{AdminError, refusal};
 
-use super::{ControllerState, Wanted};
+use super::{Aim, ControllerState, Wanted};
 use crate::ownership::Action;
 use crate::records::{Closed, Contents, Member, MirrorRecord, VolumeRecord};
 
@@ -102,12 +102,16 @@ impl ControllerState {
     pub fn change_mirror(&mut self, call: &ChangeMirror) -> Result<bool, AdminError> {
         let (id, _) = (call.mirror, self.gate_of_shipping()?);
         let part = self.shipping.mirrors.all.get(&id).map_or(Part::Ended, |it| it.record.part);
+        self.drop_broken_states(id);
         let new = match (call.change, part) {
             (MirrorChange::End, Part::Ended) => return Ok(!self.is_pending_at(id)),
             (_, Part::Ended) => {
                 return Err(refusal!(NoSuchMirror, "there is no mirror {id}: see `weir mirror list`"));
             }
-            (MirrorChange::Wish(wish), _) => return self.wish_for(id, wish, call.request),
+            (MirrorChange::Wish(wish), _) => return self.ask_for(id, Aim::Part(wish), call.request),
+            (MirrorChange::End, _) if part.receives() && self.mirror(id).record.newest().is_some() => {
+                return self.ask_for(id, Aim::End, call.request);
+            }
             (MirrorChange::End, _) => Part::Ended,
             (MirrorChange::Force, _) => Part::Primary,
             (MirrorChange::Demote, Part::Primary) => Part::Demoted,
@@ -125,11 +129,11 @@ impl ControllerState {
         Ok(!self.is_pending_at(id))
     }
 
-    fn wish_for(&mut self, id: MirrorId, wish: Wish, request: u64) -> Result<bool, AdminError> {
+    fn ask_for(&mut self, id: MirrorId, aim: Aim, request: u64) -> Result<bool, AdminError> {
         let (now, mirror) = (self.cx.now, self.mirror_mut(id));
         let (part, wanted) = (mirror.record.part, mirror.wish.take().filter(|it| it.request == request));
         let is_granted = wanted.as_ref().is_some_and(|it| it.is_granted) && part == Part::Primary;
-        if is_granted || wish == Wish::FailBack && part.receives() {
+        if is_granted || aim == Aim::Part(Wish::FailBack) && part.receives() {
             return Ok(true);
         }
         if let Some(why) = wanted.as_ref().and_then(|it| it.refusal.clone()) {
@@ -137,11 +141,11 @@ impl ControllerState {
         }
         if self.remotes_for(&self.mirror(id).record).is_empty() {
             let why = "this site cannot ask the other one: name that with `weir remote add`";
-            return Err(refusal!(NoSuchRemote, "{why}{}", advice_on_force(wish)));
+            return Err(refusal!(NoSuchRemote, "{why}{}", advice_on_force(aim)));
         }
-        self.check_has_mover()?;
+        self.check_has_mover().map_err(|why| why.reworded(|why| format!("{why}{}", advice_on_force(aim))))?;
         self.mirror_mut(id).wish =
-            Some(Wanted { wish, request, asked_at: now, is_granted: false, refusal: None });
+            Some(Wanted { aim, request, asked_at: now, is_granted: false, refusal: None });
         if wanted.is_none() {
             self.write_soon(id);
             self.write_if_due(id);
@@ -151,10 +155,11 @@ impl ControllerState {
 
     /// Whether a wish has been neither granted nor refused, or the first try to tell of the end is under way.
     pub fn is_pending_at(&self, id: MirrorId) -> bool {
-        self.shipping.mirrors.all.get(&id).is_some_and(|it| match it.wish(self.cx.now) {
-            Some(Wish::Promote) => true,
-            Some(Wish::FailBack) => !it.record.part.receives(),
-            None => {
+        self.shipping.mirrors.all.get(&id).is_some_and(|it| match it.aim(self.cx.now) {
+            Some(Aim::Part(Wish::Promote)) => true,
+            Some(Aim::Part(Wish::FailBack)) => !it.record.part.receives(),
+            Some(Aim::End) if it.record.part != Part::Ended => true,
+            _ => {
                 let can_tell = !self.shipping.movers.is_empty() && !self.remotes_for(&it.record).is_empty();
                 it.record.part == Part::Ended && it.other.is_none() && it.silence.is_none() && can_tell
             }
@@ -163,14 +168,27 @@ impl ControllerState {
 
     pub(super) fn refuse_for_silence(&mut self, id: MirrorId, why: AdminError) {
         let mirror = self.mirror_mut(id);
-        let Some(wish) = mirror.wish.as_ref().map(|it| it.wish) else { return };
+        let Some(aim) = mirror.wish.as_ref().map(|it| it.aim) else { return };
         mirror.refuse_wish(match mirror.record.part {
-            Part::Claiming(_) => {
+            Part::Claiming(_) if aim != Aim::End => {
                 refusal!(ChangePending, "{why}. The promotion ends by itself if that site has granted it")
             }
             Part::Rejoining => return,
-            _ => why.reworded(|why| format!("{why}{}", advice_on_force(wish))),
+            _ => why.reworded(|why| format!("{why}{}", advice_on_force(aim))),
         });
+    }
+
+    /// Ends a standby's mirror, unless the newest writes may lie at a site that stays closed.
+    pub(super) fn end_beside(&mut self, id: MirrorId, other: Part) {
+        let why = "the other site takes no writes, and may have some that this standby lacks: promote one of the two first";
+        let check = match other.is_open() {
+            true => self.check_can_become(id, Part::Ended),
+            false => Err(refusal!(MirrorConflict, "{why}{}", advice_on_force(Aim::End))),
+        };
+        match check {
+            Ok(()) => self.set_part(id, Part::Ended),
+            Err(why) => self.mirror_mut(id).refuse_wish(why),
+        }
     }
 
     /// Acts on the reply to the latest letter.
@@ -179,9 +197,16 @@ impl ControllerState {
         let (own, wish, newest) = (mirror.record.part, mirror.wish(self.cx.now), mirror.record.newest());
         let last =
             reply.offer.as_ref().filter(|it| it.is_last && newest.is_some_and(|own| own.ticket == it.ticket));
+        // The claim waits for the round that mends a state, or for the word that it needs none.
+        let last = last.filter(|_| wish == Some(Wish::Promote) && self.is_newest_whole(id));
         let new = own.answered_by(other, wish, last.map(|it| it.ticket));
         // A claim that is granted must not fail here afterwards.
-        let check = self.check_can_become(id, if let Part::Claiming(_) = new { Part::Primary } else { new });
+        let check = match new {
+            Part::Claiming(_) => {
+                self.check_can_become(id, Part::Primary).and_then(|()| self.check_names_agree(id))
+            }
+            _ => self.check_can_become(id, new),
+        };
         let why = match (wish, new, other) {
             _ if check.is_err() => return check.unwrap_or_else(|why| self.mirror_mut(id).refuse_wish(why)),
             (None, ..) | (Some(Wish::FailBack), Part::Rejoining, _) => None,
@@ -202,7 +227,11 @@ impl ControllerState {
             }
         };
         if let Some((why, wish)) = why.zip(wish) {
-            self.mirror_mut(id).refuse_wish(refusal!(MirrorConflict, "{why}{}", advice_on_force(wish)));
+            self.mirror_mut(id).refuse_wish(refusal!(
+                MirrorConflict,
+                "{why}{}",
+                advice_on_force(Aim::Part(wish))
+            ));
         }
         let is_granted = wish == Some(Wish::Promote) && new == Part::Primary;
         self.mirror_mut(id).wish.iter_mut().for_each(|it| it.is_granted |= is_granted);
@@ -220,6 +249,15 @@ impl ControllerState {
                 MirrorConflict,
                 "the first copy has not arrived, so there is nothing to promote"
             )),
+            (old, Part::Primary)
+                if old.receives()
+                    && self.heads_of_mirror(id).iter().any(|&it| self.volumes[it].record.is_for_guests()) =>
+            {
+                Err(refusal!(
+                    MirrorConflict,
+                    "a standby has been open to clients: end the mirror, and make it again"
+                ))
+            }
             (old, Part::Primary | Part::Ended) if old.receives() => self
                 .heads_of_mirror(id)
                 .into_iter()
@@ -234,12 +272,14 @@ impl ControllerState {
         if old == new {
             return;
         }
-        tracing::info!(mirror = %id, volume = self.mirror(id).record.members[0].name, ?old, ?new, "a mirror's part changes");
+        let volume = self.mirror(id).record.members.first().map(|it| it.name.clone());
+        tracing::info!(mirror = %id, volume, ?old, ?new, "a mirror's part changes");
         self.drop_round(id);
+        let mut failure = None;
         match new {
-            Part::Primary | Part::Ended if old.receives() => self.open_as_newest(id),
+            Part::Primary | Part::Ended if old.receives() => failure = self.open_as_newest(id).err(),
             Part::Primary | Part::Ended => {
-                self.heads_of_mirror(id).into_iter().for_each(|it| self.open_volume(it))
+                self.listed_or_kept_heads_of(id).into_iter().for_each(|it| self.open_volume(it))
             }
             _ if old == Part::Primary => self
                 .heads_of_mirror(id)
@@ -248,8 +288,13 @@ impl ControllerState {
             _ => {}
         }
         let now = self.moment_to_store();
+        let names = self.present_names_of(id);
         self.change_record(id, |it| {
             it.set_part(new);
+            // The other site's names are learnt from its first offer.
+            if !old.receives() {
+                it.members.iter_mut().zip(names).for_each(|(member, name)| member.name = name);
+            }
             match new {
                 Part::Yielded(last) => {
                     let later = it.points.iter().rev().take_while(|it| it.ticket != last).count();
@@ -263,7 +308,8 @@ impl ControllerState {
             self.shipping.mirrors.of_volumes.retain(|_, mirror| *mirror != id);
         }
         let (now, mirror) = (self.cx.now, self.mirror_mut(id));
-        (mirror.cut, mirror.failure, mirror.next_round_at, mirror.progress.1) = (None, None, now, now);
+        (mirror.cut, mirror.failure, mirror.next_round_at, mirror.progress.1) =
+            (None, failure.map(|why| why.message), now, now);
         // What it has last said is from before this change.
         mirror.other.take_if(|it| *it != Part::Ended);
         mirror.silence = None;
@@ -272,26 +318,40 @@ impl ControllerState {
     }
 
     /// A round that is half applied is no state that ever existed. Without a whole one, the volumes stay closed.
-    fn open_as_newest(&mut self, id: MirrorId) {
-        let record = self.mirror(id).record.clone();
-        let Some(newest) = record.newest() else { return };
+    fn open_as_newest(&mut self, id: MirrorId) -> Result<(), AdminError> {
+        let (record, mut outcome) = (self.mirror(id).record.clone(), Ok(()));
+        let Some(newest) = record.newest() else { return Ok(()) };
         for (member, &snapshot) in record.members.iter().zip(&newest.snapshots) {
-            let head =
-                member.volume.and_then(|it| self.present_head(it).ok()).expect("it has a held snapshot");
-            match self.reset_closed(head, Some(snapshot)) {
+            let head = self.present_head(member.volume.unwrap_or(VolumeId::NOBODY));
+            match head.and_then(|head| self.reset_closed(head, Some(snapshot))) {
                 Ok(head) => self.open_volume(head),
-                Err(why) => tracing::error!(volume = member.name, %why, "a standby stays closed"),
+                Err(why) => {
+                    tracing::error!(volume = member.name, %why, "a standby could not be opened");
+                    outcome = Err(why.context(format!("standby '{}' could not be opened", member.name)));
+                }
             }
         }
         if newest.is_unsent {
             self.keep_newest_of(id);
         }
+        outcome
+    }
+
+    /// A volume that has been deleted while it was closed must be open if it is brought back.
+    fn listed_or_kept_heads_of(&self, id: MirrorId) -> Vec<VolumeId> {
+        self.all_heads_of(id).unwrap_or_else(|_| {
+            let all = self.volumes.listed_or_kept_heads().map(|it| &it.record);
+            all.filter(|it| self.mirror_of(it.lasting_id()) == Some(id)).map(|it| it.info.id).collect()
+        })
     }
 }
 
-fn advice_on_force(wish: Wish) -> &'static str {
-    match wish {
-        Wish::Promote => ". With --force this site takes writes all the same",
-        Wish::FailBack => "",
+fn advice_on_force(aim: Aim) -> &'static str {
+    match aim {
+        Aim::Part(Wish::Promote) => ". With --force this site takes writes all the same",
+        Aim::Part(Wish::FailBack) => "",
+        Aim::End => {
+            ". To go on from the state that has arrived here, give `weir mirror promote --force` before the end"
+        }
     }
 }

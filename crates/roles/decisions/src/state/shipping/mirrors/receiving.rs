@@ -18,18 +18,31 @@ const COMPARED_WITHIN: Duration = Duration::from_secs(30 * 86_400);
 const COMPARED_AT_LEAST_BYTES: u64 = 16 << 20;
 const MOST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
-/// Returns the bytes whose turn has come between the two moments.
-fn due_for_comparison(size_bytes: u64, last: Moment, now: Moment) -> Range<u64> {
+/// Returns the time whose bytes a round compares. It stops at the end of a month, since those bytes lie at a volume's end.
+fn time_to_compare(done_until: Duration, now: Duration) -> Range<Duration> {
+    let (start, month) = (done_until.max(now.saturating_sub(COMPARED_WITHIN)), COMPARED_WITHIN.as_secs());
+    start..now.min(Duration::from_secs((start.as_secs() / month + 1) * month))
+}
+
+/// Returns the bytes whose turn comes in that time, which lies within one month.
+fn due_for_comparison(size_bytes: u64, time: &Range<Duration>) -> Range<u64> {
     let (units, period) =
         (u128::from(size_bytes.div_ceil(COMPARED_AT_LEAST_BYTES)), COMPARED_WITHIN.as_millis());
-    let [from, to] = [last, now].map(|it| it.clock.as_millis() * units / period);
+    let [from, to] = [time.start, time.end].map(|it| it.as_millis() * units / period);
     let (start, count) = (from % units.max(1), to.saturating_sub(from));
-    let range = if start + count > units { 0..units } else { start..start + count };
-    range.start as u64 * COMPARED_AT_LEAST_BYTES..range.end as u64 * COMPARED_AT_LEAST_BYTES
+    start as u64 * COMPARED_AT_LEAST_BYTES..(start + count) as u64 * COMPARED_AT_LEAST_BYTES
+}
+
+impl Mirror {
+    fn time_to_compare(&self, asked_at: Moment) -> Range<Duration> {
+        let done_until = self.compared_until.unwrap_or(self.record.fresh_at.unwrap_or(asked_at).clock);
+        time_to_compare(done_until, asked_at.clock)
+    }
 }
 
 impl ControllerState {
     pub(super) fn follow_receiver(&mut self, id: MirrorId) {
+        self.watch_for_lost_blocks(id, false);
         let (now, mirror) = (self.cx.now, self.mirror(id));
         match &mirror.record.round {
             Some(Round { copies: Some(_), .. }) => self.end_round_if_over(id),
@@ -40,6 +53,9 @@ impl ControllerState {
                 || mirror.silence.is_some()
                 || mirror.letter.is_some() => {}
             None if now >= mirror.next_round_at || mirror.wish(now) == Some(Wish::Promote) => {
+                if self.holds_round_back(id) {
+                    return;
+                }
                 let round = Round {
                     ticket: Ticket(self.cx.rng.random()),
                     asked_at: self.moment_to_store(),
@@ -95,18 +111,14 @@ impl ControllerState {
             keeps_newest: record.points.last().is_some_and(|it| Some(it.ticket) != common),
         };
         let round = record.round.clone().expect("the offer is for a round");
-        let asked_at = round.asked_at;
+        let compared = self.mirror(id).time_to_compare(round.asked_at);
         self.change_record(id, |it| it.round = Some(Round { copies: Some(copies), ..round }));
         for (nth, (snapshot, base)) in offer.snapshots.into_iter().enumerate() {
             let order = CopyOrder {
                 volume: record.members[nth].volume.expect("every member has its head"),
                 remote: record.remote.clone(),
                 begin_with: start.and_then(|it| it.snapshots.get(nth).copied()),
-                compared: due_for_comparison(
-                    snapshot.size_bytes,
-                    record.fresh_at.unwrap_or(asked_at),
-                    asked_at,
-                ),
+                compared: due_for_comparison(snapshot.size_bytes, &compared),
                 own_name: name_of_state(offer.ticket),
                 hold: Some(MIRROR_HOLD),
                 snapshot,
@@ -124,20 +136,25 @@ impl ControllerState {
             Some(shipment) => shipment.end.clone()?.err(),
             None => Some(refusal!(Failed, "one volume's copy has waited too long for the others")),
         });
-        if let Some(why) = failure {
+        let is_lacking = shipments.len() != record.members.len();
+        if let Some(why) = failure.or(is_lacking.then(|| refusal!(Failed, "the round lacks a volume's copy")))
+        {
             return self.fail_round(id, why);
         }
         let Some(snapshots) = shipments.iter().map(|it| it.as_ref()?.copy_job()?.made).collect() else {
             return;
         };
         let Some(Round { ticket, asked_at, copies: Some(copies) }) = record.round.clone() else { return };
+        let compared = self.mirror(id).time_to_compare(asked_at);
         if copies.keeps_newest {
             self.keep_newest_of(id);
         }
         let point = Point { ticket, snapshots, asked_at, is_last: false, is_unsent: false };
         self.change_record(id, |it| (it.points, it.fresh_at) = (vec![point], Some(asked_at)));
         self.drop_round(id);
-        self.mirror_mut(id).failure = None;
+        let mirror = self.mirror_mut(id);
+        (mirror.failure, mirror.compared_until) = (None, Some(compared.end));
+        self.watch_for_lost_blocks(id, true);
         // The other site may now let go of the older state.
         self.write_soon(id);
     }
@@ -149,7 +166,9 @@ impl ControllerState {
             tracing::warn!(mirror = %id, %why, "a round has failed");
         }
         mirror.next_round_at = now + mirror.interval().min(MOST_AFTER_FAILURE);
-        mirror.refuse_wish(why);
+        if mirror.wish(now).is_some() {
+            mirror.refuse_wish(why);
+        }
         self.cx.wake();
     }
 
@@ -174,15 +193,17 @@ impl ControllerState {
 }
 
 #[test]
-fn rounds_of_any_length_compare_all_of_a_volume_in_a_month_and_little_more() {
-    let at = |seconds| Moment { clock: Duration::from_secs(seconds), unix_seconds: 0 };
-    for (units, step) in [(1, 100), (3, 7_001), (1000, 100), (1000, 86_400)] {
-        let (mut times, first) = (vec![0; units], 1_234_567);
-        for last in (first..first + COMPARED_WITHIN.as_secs()).step_by(step) {
-            let size_bytes = units as u64 * COMPARED_AT_LEAST_BYTES - 512;
-            let due = due_for_comparison(size_bytes, at(last), at(last + step as u64));
-            due.step_by(COMPARED_AT_LEAST_BYTES as usize)
-                .for_each(|it| times[(it / COMPARED_AT_LEAST_BYTES) as usize] += 1);
+fn rounds_of_any_length_compare_all_of_a_volume_in_a_month_and_none_compares_much_more_than_its_share() {
+    for (units, step) in [(1, 100), (3, 7_001), (1000, 100), (1000, 86_400), (65_536, 100), (65_536, 7_001)] {
+        let (mut times, first, month) = (vec![0; units], 1_234_567, COMPARED_WITHIN.as_secs());
+        let mut done_until = Duration::from_secs(first);
+        for last in (first..first + month).step_by(step) {
+            let time = time_to_compare(done_until, Duration::from_secs(last + step as u64));
+            let due = due_for_comparison(units as u64 * COMPARED_AT_LEAST_BYTES - 512, &time);
+            let due = due.step_by(COMPARED_AT_LEAST_BYTES as usize);
+            assert!(due.clone().count() <= 2 * units * step / month as usize + 1, "a round compares {due:?}");
+            due.for_each(|it| times[(it / COMPARED_AT_LEAST_BYTES) as usize] += 1);
+            done_until = time.end;
         }
         assert!(times.iter().all(|it| (1..=2).contains(it)), "{units} units, every {step} s: {times:?}");
     }

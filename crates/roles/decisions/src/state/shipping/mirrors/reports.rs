@@ -25,6 +25,9 @@ fn deadlock_of(mirror: &Mirror) -> Option<&'static str> {
         (Part::Standby, Some(Part::Standby)) => {
             "both sites are standbys. Give `weir mirror promote --force` at one"
         }
+        (Part::Demoted, Some(Part::Ended)) => {
+            "the other site no longer has this mirror, and may have been written since. `weir mirror end` opens the volumes here"
+        }
         (_, Some(Part::Ended)) if mirror.record.remote.is_some() => {
             "the other site no longer has this mirror. Check its remote, or give `weir mirror end`"
         }
@@ -33,6 +36,11 @@ fn deadlock_of(mirror: &Mirror) -> Option<&'static str> {
 }
 
 impl ControllerState {
+    fn need_of_operator(&self, id: MirrorId) -> Option<String> {
+        (deadlock_of(self.mirror(id)).map(Into::into))
+            .or(self.check_names_agree(id).err().map(|why| why.message))
+    }
+
     fn lag_or_age(&self, record: &MirrorRecord) -> Duration {
         self.moment().since(record.fresh_at.unwrap_or(record.since))
     }
@@ -60,14 +68,16 @@ impl ControllerState {
     }
 
     fn report_on_mirror(&self, id: MirrorId) -> MirrorReport {
-        let mirror @ Mirror { record, silence, failure, .. } = self.mirror(id);
+        let Mirror { record, silence, failure, .. } = self.mirror(id);
         let shipments = record.shipments().iter().filter(|it| self.shipping.records.contains_key(it));
         let shipments = Vec::from_iter(shipments.map(|&it| self.report_on_shipment(it)));
         let name_of = |volume| self.volumes.name_of(volume);
         let volumes = record.members.iter().zip(self.shipped_bytes_of(record)).enumerate().map(
             |(nth, (it, shipped_bytes))| {
-                let (name, snapshot) =
-                    (it.volume.and_then(name_of), record.newest().and_then(|it| name_of(it.snapshots[nth])));
+                let (name, snapshot) = (
+                    it.volume.and_then(name_of),
+                    record.newest().and_then(|it| name_of(*it.snapshots.get(nth)?)),
+                );
                 MemberReport {
                     lasting_id: name.as_ref().and(it.volume),
                     name: name.unwrap_or(it.name.clone()),
@@ -77,7 +87,8 @@ impl ControllerState {
             },
         );
         let receives = record.part.receives();
-        let trouble = (deadlock_of(mirror).map(Into::into))
+        let trouble = self
+            .need_of_operator(id)
             .or(self.all_heads_of(id).err().map(|why| why.message))
             .or((receives && self.shipping.movers.is_empty()).then(|| NO_MOVER.into()))
             .or(silence
@@ -91,7 +102,10 @@ impl ControllerState {
             part: record.part,
             remote: record.remote.clone(),
             rpo_seconds: record.rpo_seconds,
-            lag_seconds: record.fresh_at.map(|_| self.lag_or_age(record).as_millis() as f64 / 1000.0),
+            lag_seconds: record
+                .fresh_at
+                .filter(|_| self.check_names_agree(id).is_ok())
+                .map(|_| self.lag_or_age(record).as_millis() as f64 / 1000.0),
             is_overdue: self.misses_rpo(record),
             trouble,
             done_bytes: shipments.iter().map(|it| it.done_bytes).sum(),
@@ -112,7 +126,8 @@ impl ControllerState {
 
     pub(in crate::state) fn mirror_warnings(&self) -> Vec<Warning> {
         let mut warnings = Vec::new();
-        let mut stuck = self.shipping.mirrors.live().filter_map(|(id, it)| Some((id, deadlock_of(it)?)));
+        let mut stuck =
+            self.shipping.mirrors.live().filter_map(|(id, _)| Some((id, self.need_of_operator(id)?)));
         if let Some((id, why)) = stuck.next() {
             let (name, count) = (self.report_on_mirror(id).volumes.remove(0).name, stuck.count() + 1);
             let warning = warning!(
