@@ -143,9 +143,10 @@ impl ControllerState {
             };
             if let Some(tenant) = &info.tenant {
                 let sum = report.tenants.entry(tenant.clone()).or_default();
-                sum.size_bytes += used.size_bytes;
+                // These are as large as the tenant likes, since empty volumes cost nothing.
+                sum.size_bytes = sum.size_bytes.saturating_add(used.size_bytes);
                 sum.stored_bytes = sum.stored_bytes.saturating_add(used.stored_bytes);
-                sum.reserved_bytes += used.reserved_bytes;
+                sum.reserved_bytes = sum.reserved_bytes.saturating_add(used.reserved_bytes);
                 sum.raw_bytes += used.raw_bytes;
                 sum.flash_bytes += used.flash_bytes;
                 sum.snapshot_raw_bytes += used.snapshot_raw_bytes;

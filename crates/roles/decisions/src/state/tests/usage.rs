@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::Added;
 use weir_wire::WarningCode;
 use weir_wire::control::{Purpose, Renew};
@@ -59,4 +60,25 @@ fn a_cell_that_grows_day_by_day_is_warned_of_weeks_ahead_through_failovers() {
     let free = rig.cell.status().free_bytes["3"];
     let days_left = free / ((free_at_first - free) / hours) / 24;
     assert!((39..=43).contains(&days_left), "{days_left} days are left after {hours} hours");
+}
+
+#[test]
+fn a_tenant_s_empty_volumes_may_add_up_to_more_than_any_number() {
+    let mut rig = Rig::new(&[64; 4]);
+    for request in 0..4 {
+        let call = CreateVolumes {
+            request,
+            names: (0..1 << 16).map(|nth| format!("v{request}-{nth}")).collect(),
+            size_bytes: 64 << 40,
+            policy: copies(3),
+            shared: false,
+            tenant: Some("red".into()),
+            cell: None,
+            stays_uncompressed: Default::default(),
+            flash: Default::default(),
+            filled_by: Default::default(),
+        };
+        rig.cell.create_volumes(call).unwrap();
+    }
+    assert_eq!(rig.cell.usage_report().tenants["red"].size_bytes, u64::MAX);
 }
