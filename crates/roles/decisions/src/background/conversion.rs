@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use weir_core::size::Size;
-use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Lineage, Policy, Scheme, VolumeId, slot};
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Policy, Scheme, VolumeId, slot};
 use weir_host::Instant;
 use weir_wire::types::Extent;
 use weir_wire::{Warning, warning};
@@ -62,14 +62,14 @@ impl Conversions {
         self.data_bytes
     }
 
-    /// Returns the size of the data that has yet to be converted, among the extents that a version can refer to.
-    pub fn data_bytes_in(&self, lineage: &Lineage) -> u64 {
+    /// Returns the size of the data that has yet to be converted, among the extents of these spans.
+    pub fn data_bytes_in(&self, spans: impl Iterator<Item = ExtentSpan>) -> u64 {
         let due_in = |span: ExtentSpan| {
             let id = |number| ExtentId { volume: span.creator, number };
             let cold = self.due.range(id(ExtentNumber::FIRST_COLD)..id(ExtentNumber::END));
             self.due.range(span.ids()).chain(cold.filter(move |(_, due)| span.ids().contains(&due.anchor)))
         };
-        lineage.spans().flat_map(due_in).map(|(_, due)| due.data_bytes).sum()
+        spans.flat_map(due_in).map(|(_, due)| due.data_bytes).sum()
     }
 
     /// Returns for how long no conversion has found room.

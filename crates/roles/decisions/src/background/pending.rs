@@ -194,8 +194,8 @@ impl Repairs {
     }
 
     /// Whether any extent is degraded that a version with this lineage can refer to.
-    pub fn has_degraded_in(&self, lineage: &Lineage) -> bool {
-        lineage.spans().map(ExtentSpan::ids).any(|ids| {
+    pub fn has_degraded_in(&self, spans: &[ExtentSpan]) -> bool {
+        spans.iter().copied().map(ExtentSpan::ids).any(|ids| {
             let first = ExtentId { number: ExtentNumber(0), ..ids.start };
             self.degraded.range((ids.start, first)..).next().is_some_and(|(anchor, _)| ids.contains(anchor))
         })

@@ -1,6 +1,6 @@
 //! The queues of extents that are to get a whole new layout: by encoding, by squeezing, by a refit, or for a new policy.
 
-use weir_core::{ExtentId, Lineage, NodeId};
+use weir_core::{ExtentId, ExtentSpan, NodeId};
 use weir_host::Instant;
 use weir_placement::Nodes;
 
@@ -68,11 +68,11 @@ impl Rewrites {
         }
     }
 
-    /// Returns the size of the data that has yet to be converted, in the cell or among the extents that a version can
-    /// refer to. It is not zero before all of them have been sorted.
-    pub fn converting_bytes(&self, lineage: Option<&Lineage>) -> u64 {
-        match lineage {
-            Some(it) => self.conversions.data_bytes_in(it).max(self.unsorted.has_any_in(it).into()),
+    /// Returns the size of the data that has yet to be converted, in the cell or among the extents of some
+    /// spans. It is not zero before all of them have been sorted.
+    pub fn converting_bytes(&self, spans: Option<&[ExtentSpan]>) -> u64 {
+        match spans.map(|it| it.iter().copied()) {
+            Some(it) => self.conversions.data_bytes_in(it.clone()).max(self.unsorted.has_any_in(it).into()),
             None => self.conversions.data_bytes().max((!self.unsorted.is_empty()).into()),
         }
     }

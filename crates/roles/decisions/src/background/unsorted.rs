@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use weir_core::{ExtentId, ExtentSpan, Lineage};
+use weir_core::{ExtentId, ExtentSpan};
 
 use crate::extents::Extents;
 
@@ -24,10 +24,10 @@ impl Unsorted {
         self.spans.is_empty()
     }
 
-    pub fn has_any_in(&self, lineage: &Lineage) -> bool {
+    pub fn has_any_in(&self, mut spans: impl Iterator<Item = ExtentSpan>) -> bool {
         let overlap =
             |a: ExtentSpan, b: &ExtentSpan| a.creator == b.creator && a.from < b.until && b.from < a.until;
-        !self.is_empty() && lineage.spans().any(|own| self.spans.iter().any(|span| overlap(own, span)))
+        !self.is_empty() && spans.any(|own| self.spans.iter().any(|span| overlap(own, span)))
     }
 
     pub fn add(&mut self, spans: impl Iterator<Item = ExtentSpan>) {

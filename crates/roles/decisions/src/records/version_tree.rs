@@ -157,6 +157,16 @@ impl VersionTree {
         std::iter::from_fn(move || unvisited.pop().inspect(|&next| unvisited.extend(self.children(next))))
     }
 
+    /// Returns one span for each creator, which covers all that any of these versions can refer to.
+    pub fn spans_of(&self, versions: impl IntoIterator<Item = VolumeId>) -> Vec<ExtentSpan> {
+        let mut by_creator = BTreeMap::<VolumeId, ExtentSpan>::new();
+        for span in versions.into_iter().flat_map(|id| self[id].lineage.spans()) {
+            let all = by_creator.entry(span.creator).or_insert(span);
+            (all.from, all.until) = (all.from.min(span.from), all.until.max(span.until));
+        }
+        by_creator.into_values().collect()
+    }
+
     /// Returns None if no version can refer to the extent.
     pub fn keeper_of(&self, extent: ExtentId) -> Option<VolumeId> {
         self.kept_span_of(extent).map(|(_, keeper)| keeper)

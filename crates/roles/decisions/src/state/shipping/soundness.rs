@@ -68,7 +68,7 @@ impl ControllerState {
     /// Fails unless a copy is whole, and all that it refers to survives as many failures as its policy says.
     pub(super) fn check_is_sound(&self, copy: VolumeId) -> Result<(), AdminError> {
         self.check_is_whole(copy)?;
-        let lineage = self.versions.tree()[copy].lineage();
+        let lineage = &self.versions.tree().spans_of([copy]);
         if self.repairs.has_rechecks_left() || self.repairs.has_degraded_in(lineage) {
             return Err(refusal!(Busy, "the copy is degraded, and waits for its repair"));
         }

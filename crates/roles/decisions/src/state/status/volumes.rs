@@ -51,6 +51,8 @@ impl ControllerState {
     pub fn report_on(&self, id: VolumeId) -> VolumeReport {
         let volume = &self.volumes[id];
         let snapshots = || self.volumes.snapshots_of(&volume.record.info.name);
+        // After a rollback or a flattening, the head no longer descends from all of its snapshots.
+        let spans = self.versions.tree().spans_of(snapshots().chain([id]));
         VolumeReport {
             info: volume.record.info.clone(),
             first_id: volume.record.first_id,
@@ -80,11 +82,11 @@ impl ControllerState {
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
-            converting_bytes: self.rewrites.converting_bytes(Some(self.versions.tree()[id].lineage())),
+            converting_bytes: self.rewrites.converting_bytes(Some(&spans)),
             clear_bytes: self.clear_bytes_of(id),
             is_degraded: Added::if_switched_on(
                 self.cell.cluster_version(),
-                self.repairs.has_degraded_in(self.versions.tree()[id].lineage()),
+                self.repairs.has_degraded_in(&spans),
             ),
             usage: self.volumes.usage_of(self.cx.now, id),
         }

@@ -384,7 +384,7 @@ fn a_cold_extent_is_repaired_and_converted_and_a_restore_skips_its_successors() 
         seen: Default::default(),
     };
     rig.cell.change_policy(call).unwrap();
-    let lineage = rig.cell.versions.tree()[head.volume].lineage();
+    let lineage = &rig.cell.versions.tree().spans_of([head.volume]);
     assert_eq!(rig.cell.rewrites.converting_bytes(Some(lineage)), 2 * weir_core::slot::bytes_of(SLOTS));
     rig.settle();
     let converted = rig.extent(head, cold.number);

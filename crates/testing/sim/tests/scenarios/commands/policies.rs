@@ -216,3 +216,25 @@ fn a_conversion_keeps_its_room_while_another_volume_is_filled_until_it_is_refuse
         cluster.check_headroom();
     }
 }
+
+#[test]
+fn a_volume_counts_as_converted_only_once_the_snapshots_that_it_has_left_behind_are() {
+    for is_flattened in [false, true] {
+        let cluster = Cluster::new(1, Shape { throttle: true, ..shape() });
+        let volume = cluster.create_volume("disk", BLOCKS, policy(2, "none"), false);
+        let empty = cluster.snapshot(&volume, "empty");
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        cluster.snapshot(&volume, "full");
+        cluster.roll_back_to(&empty);
+        if is_flattened {
+            cluster.flatten(&volume);
+        }
+        cluster.world.run_for(10 * SECOND);
+
+        change(&cluster, &volume, policy(3, "none")).unwrap();
+        while cluster.report_on(&volume).converting_bytes > 0 {
+            cluster.world.run_for(MILLISECOND);
+        }
+        assert!(cluster.extents().iter().all(|extent| extent.nodes.len() == 3));
+    }
+}
