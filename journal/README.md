@@ -205,6 +205,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 ## Bugs
 
 - [A repeated abort took the running guest's disk](bugs/abort-beside-a-lingering-source.md)
+- [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
 - [A forced attach fenced nobody, and an attach landed after its detach](bugs/attach-by-key.md)
@@ -272,9 +273,11 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A drain said that a node could be erased while it was still a recorder](bugs/drained-node-still-records.md)
 - [Two drains that never ended](bugs/drains-that-never-end.md)
 - [A clone listed blocks as changed that nobody had written](bugs/dropped-span-with-births.md)
+- [An NBD client of another machine outlasted the binding of an NVMe host](bugs/early-nbd-client.md)
 - [A trim got ENOSPC while nodes came and went](bugs/early-refusal.md)
 - [A shared volume gave EIO to Linux without native multipath](bugs/eio-without-multipath.md)
 - [A backup of a lost store replaced the last good one (M8)](bugs/empty-backup.md)
+- [A tenant's empty volumes aborted every leader](bugs/empty-volumes-abort-every-leader.md)
 - [With `--size`, a disk with a signature at its end was formatted](bugs/end-beyond-size.md)
 - [A host kept the disk of an attachment that had ended](bugs/ended-attachment-keeps-disk.md)
 - [Ending a migration let a waiting guest's volume be deleted](bugs/ended-migration-gives-up-a-guest.md)
@@ -411,6 +414,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A purge was confirmed, and the volume then appeared](bugs/pending-names-denied.md)
 - [After one loss, pieces found no room although the headroom held (R1)](bugs/piecemeal-plans.md)
 - [A change behind a late request landed](bugs/pipelined-late-request.md)
+- [A policy was confirmed while a snapshot still lacked it](bugs/policy-wait-skipped-snapshots.md)
 - [Any local user could read tenants' data (S6)](bugs/private-files.md)
 - [Commands took room that had been promised](bugs/promised-room-was-taken.md)
 - [The Proxmox plugin's late requests took a guest's disk or a new snapshot (P96, P97)](bugs/proxmox-late-requests.md)

@@ -9,6 +9,7 @@
 **The fix.** A departure is now one of three kinds: a goodbye, a connection that was never let in, and silence. A path that replaces an absent one is marked as standing for it. If that path was never let in, it becomes absent itself. Only a goodbye ends the host's other paths.
 
 **The same kind elsewhere.** A Connect to the preferred path claims the volume before any write, and every claim ended the absent uses of all earlier clients. For an NVMe path that now waits for its departure, which says whether it has written.
+A second independent test at 7384e329 showed this on real processes: the source of a migration connected again, and the absent target lost its disk to `if_unused`. Its test is `a_source_that_only_connects_again_ends_no_use_of_its_migration_s_target`.
 
 ## The options
 

@@ -25,6 +25,7 @@ about 20 times a second, and the whole cell stood still. Going on from a backup 
 | Let the leader undo a step that cannot be stored | The state machine has no undo |
 | **Compare formats at the dispatcher** | Chosen |
 
-**The cost** is one comparison for each call. No format has changed, so this commit still has version 11.
+**The cost** is one comparison for each call. No format has changed, so the fix was made at version 11, in b991edec, by way of which 0.3.x upgrades.
+The finder's script passes there as it is, and at version 12 with 0.4.0 as its old release.
 
 **The tests** are `a_gateway_that_has_seen_an_empty_store_serves_in_the_unfinished_upgrade_that_is_recovered` and `a_call_of_a_version_that_is_not_switched_on_is_not_taken_and_the_cell_goes_on`.

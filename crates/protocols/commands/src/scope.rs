@@ -49,7 +49,8 @@ impl Scope {
 
     pub fn clients(&self, mut list: ClientList) -> ClientList {
         if let Self::Onlooker = self {
-            let used = list.clients.iter_mut().filter_map(|(_, client)| client.attachment.get_mut());
+            let all = list.clients.iter_mut().chain(list.absent.get_mut().into_iter().flatten());
+            let used = all.filter_map(|(_, client)| client.attachment.get_mut());
             used.flatten().for_each(|id| *id = AttachmentId::HIDDEN);
         }
         list

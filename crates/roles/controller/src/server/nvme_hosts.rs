@@ -27,7 +27,13 @@ pub async fn bind_host(leader: Rc<Leader>, call: BindHost) -> Answer<Result<(), 
     if leader.look(|state| state.volumes().may_have_unseen_host(call.volume, call.attachment)) {
         list_clients(&leader, attachment).await.ok_or(NotActive)?;
     }
-    judge(&leader, attachment, &call.seen).await
+    let was_open_to_all = leader.look(|state| state.volumes().has_no_host_address(attachment));
+    let verdict = judge(&leader, attachment, &call.seen).await;
+    if was_open_to_all && let Some(poll) = leader.decide(|state| state.evict_nbd_clients(attachment)) {
+        await_gateways(&leader, poll).await;
+        leader.decide(|state| state.end_client_poll(poll));
+    }
+    verdict
 }
 
 /// A gateway of 0.3.1 asks this before a host's claim. It does not know which networks a host has, and would turn a refusal into

@@ -49,6 +49,10 @@ impl Volumes {
         writers.is_some_and(|it| it.attachments.has(id) && it.host_of(id).is_none())
     }
 
+    pub fn has_no_host_address(&self, (volume, id): (VolumeId, AttachmentId)) -> bool {
+        self.get(volume).and_then(|it| it.record.writers.host_of(id)).is_none_or(|it| it.addresses.is_empty())
+    }
+
     /// Returns the attachment of a claim whose host nobody has judged.
     pub fn unjudged_attachment_of(&self, sessions: &Sessions, claim: &Claim) -> Option<AttachmentId> {
         sessions.get(&claim.session).filter(|it| it.record.software.release == BLIND_RELEASE)?;

@@ -86,7 +86,7 @@ impl Sessions {
                 fencing_token: None,
                 tenant: user.and_then(|it| it.tenant.clone()),
                 open_for: None,
-                attachment: Added::default(),
+                attachment: user.map(|it| Added::always(it.id.attachment)).unwrap_or_default(),
             };
             (gateway.clone(), client)
         };

@@ -231,3 +231,17 @@ fn an_undeclared_address_in_another_subnet_is_served_only_if_it_was_in_use_befor
         }
     }
 }
+
+#[test]
+fn an_nbd_client_of_another_machine_that_came_before_the_host_writes_no_more() {
+    let (cluster, _, uris) = attached(0, false);
+    let (elsewhere, address) = (cluster.process(Gateway(2)).host(), Gateway(0).nbd_address());
+    let connect =
+        || cluster.wait("an answer", weir_nbd::Client::connect(&elsewhere, &address, &uris[0].export));
+    let early = connect().unwrap();
+    let write = || cluster.wait("a write", early.write(0, vec![1; 4096].into()));
+    write().unwrap();
+    let path = unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap();
+    assert!(write().is_err() && connect().is_err());
+    assert!(can_write(&cluster, &path));
+}

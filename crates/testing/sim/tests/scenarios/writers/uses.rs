@@ -2,14 +2,15 @@
 
 use std::pin::pin;
 
-use weir_commands::admin::EvictClients;
+use weir_commands::admin::{EvictClients, ListClients};
 use weir_commands::guarded::DetachIfUnused;
+use weir_commands::scope::Scope;
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes};
 use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::ErrorCode;
-use weir_wire::types::writers::Whom;
+use weir_wire::types::writers::{AttachmentId, ClientList, Whom};
 
 use super::fences::can_write;
 use super::nvme::{attach, attached, give_up_absent_hosts, patient, shut_down, unchecked};
@@ -255,4 +256,30 @@ fn a_host_whose_only_connect_has_broken_off_is_no_client() {
     let (cluster, volume, uris) = attached(0, false);
     break_off_a_connect(&cluster, 0, &uris[0].nqn());
     assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
+}
+
+#[test]
+fn an_absent_host_is_listed_with_its_attachment_of_which_onlookers_see_no_token() {
+    let (cluster, volume, uris) = attached(0, false);
+    drop(unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap());
+    cluster.world.run_for(5 * SECOND);
+    let report = cluster.report_on(&volume);
+    let list = cluster.ask(&ListClients { volumes: vec![report.info.id] });
+    let shown = |list: ClientList| list.absent.get().unwrap()[0].1.attachment.get().copied().flatten();
+    assert_eq!(shown(list.clone()), report.attachments.holder.map(|it| it.id));
+    assert_eq!(shown(Scope::Onlooker.clients(list)), Some(AttachmentId::HIDDEN));
+}
+
+/// The source has last written through its standby, so its preferred gateway takes the volume over at the Connect.
+#[test]
+fn a_source_that_only_connects_again_ends_no_use_of_its_migration_s_target() {
+    let (cluster, volume, source) = attached(0, false);
+    assert!(can_write(&cluster, &unchecked(&cluster, 1, &source[0].nqn(), patient()).unwrap()));
+    let target = attach(&cluster, &volume, &[2], AttachMode::Migrate);
+    drop(unchecked(&cluster, 2, &target[0].nqn(), patient()).unwrap());
+    cluster.world.run_for(5 * SECOND);
+    let _path = unchecked(&cluster, 0, &source[0].nqn(), patient()).unwrap();
+    cluster.world.run_for(5 * SECOND);
+    let list = cluster.ask(&ListClients { volumes: vec![cluster.report_on(&volume).info.id] });
+    assert!(list.absent.get().into_iter().flatten().any(|(gateway, _)| gateway == "g2"), "{list:?}");
 }
