@@ -5,6 +5,7 @@ use std::cell::Cell;
 use futures::future::join;
 use weir_admin::Named;
 use weir_admin::backups::NewBackupSchedule;
+use weir_admin::snapshots::Take;
 use weir_commands::schedules::Plan;
 use weir_commands::snapshots::{RollBack, RollbackTarget};
 use weir_core::CellId;
@@ -95,10 +96,19 @@ fn the_backup_of_a_hydrating_volume_is_refused_at_once() {
 #[test]
 fn the_volumes_of_one_command_are_of_one_instant() {
     let (site, disks) = with_pair();
-    for _ in 0..30 {
+    let client = &site.client;
+    for nth in 0..10 {
         let start = async {
-            site.client.host().sleep(SECOND / 50).await;
-            site.client.back_up_together(&site.client.new_request(), &pair(), Site::TARGET).await.unwrap()
+            client.host().sleep(SECOND / 50).await;
+            // The second disk is busy with another snapshot, so its turn comes later than the first's.
+            let names = vec![format!("data@other-{nth}")];
+            let (take, request) =
+                (Take { names, volumes: Vec::new(), together: false, unix_seconds: 0 }, client.new_request());
+            let backups = async {
+                client.host().sleep(nth * SECOND / 2000).await;
+                client.back_up_together(&request, &pair(), Site::TARGET).await.unwrap()
+            };
+            join(client.take_snapshots(&request, take), backups).await.1
         };
         let started = while_counting(&site, &disks, start);
         let made =

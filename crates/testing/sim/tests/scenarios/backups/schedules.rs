@@ -153,3 +153,19 @@ fn a_purged_volume_s_yearly_schedule_does_not_keep_its_target() {
     cluster.world.run_for(SECOND);
     cluster.wait("a removal", client.remove_target(Site::TARGET)).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the schedule counts on a backup that is gone")]
+fn a_schedule_does_not_count_a_backup_that_another_cluster_has_deleted() {
+    let (site, _disk) = with_disk(1);
+    let cluster = &site.cluster;
+    set(&site, Some(Plan { every_seconds: 86_400, keep: 2 }));
+    cluster.wait_until("a backup", || schedule(&site).newest.is_some());
+    let newest = schedule(&site).newest;
+    let path = newest.as_ref().unwrap().replace('@', "/");
+    cluster.bucket.tamper(&format!("deleted/{path}"), Some(Default::default()));
+    cluster.bucket.tamper(&format!("backups/{path}"), None);
+    assert!(site.listed().is_empty());
+    cluster.world.run_for(600 * SECOND);
+    assert_ne!(schedule(&site).newest, newest, "the schedule counts on a backup that is gone");
+}
