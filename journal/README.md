@@ -212,8 +212,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After a failover, an attachment was made without NVMe](bugs/attachment-without-nvme.md)
 - [A schedule deleted the backup that another cell was restoring](bugs/backup-deleted-under-a-restore.md)
 - [A backup from before the upgrade was believed while the copies could not be read](bugs/backup-from-before-the-upgrade.md)
+- [A hydrating volume's backup held writes from minutes after its time (F19)](bugs/backup-of-a-hydrating-volume.md)
 - [The guide's incremental backup built on a broken one](bugs/backup-on-a-broken-one.md)
 - [A backup that lacked packs counted as whole](bugs/backup-with-holes.md)
+- [The newest backup was said to be fresher than it was (F10)](bugs/backups-looked-fresh.md)
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
 - [`target add` labelled a bare mount point, and backups went to the mover's own disk](bugs/bare-mount-point-was-labelled.md)
 - [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
@@ -245,6 +247,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Two restores of one backup could give cold extents the same numbers](bugs/cold-numbers-after-two-restores.md)
 - [A small rollback undid confirmed commands (M2)](bugs/confirmed-changes-undone.md)
 - [Large forwarded writes made a gateway tear down its link to the owner (P14)](bugs/congested-forwarding.md)
+- [A nightly request under one name made no backup (F18)](bugs/constant-name-made-no-backup.md)
 - [One controller on the wrong store answered for the cell (M11)](bugs/controller-on-empty-store.md)
 - [A change of policy that could not fit was accepted (H10)](bugs/conversion-that-cannot-fit.md)
 - [A credit put both copies in one rack](bugs/credit-in-one-rack.md)
@@ -260,8 +263,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A refused deletion destroyed snapshots, and a purge could stop halfway](bugs/deletion-in-steps.md)
 - [The API confirmed the deletion of a snapshot that stayed (P45, P80)](bugs/deletion-of-a-renamed-snapshot.md)
 - [With several cells, a volume that exists was denied (M16)](bugs/denied-volumes.md)
+- [A purged tenant's data stayed in the bucket (C6)](bugs/departed-tenant-stayed-in-the-bucket.md)
 - [A deposed leader deleted its successor's pieces](bugs/deposed-leader-deletes.md)
 - [A detach dropped a plain reader's protection against deletion](bugs/detach-drops-a-readers-use.md)
+- [Two disks of one backup were in a state that never was (F9)](bugs/disks-of-one-backup-disagreed.md)
 - [Doubts after a restore were wrong while releases were mixed](bugs/doubt-among-mixed-releases.md)
 - [A leader of 0.2.0 undeleted a doubted volume](bugs/doubted-volume-in-the-trash.md)
 - [After a restore, a drain never ended (M14, P22)](bugs/drain-after-restore.md)
@@ -292,6 +297,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One term's fencing tokens ran into the next term's (S8)](bugs/fencing-token-overflow.md)
 - [A recovery from a cell's first copy waited for nobody](bugs/first-copy-names-no-recorders.md)
 - [The safe copy of the authority recovered nothing after a revocation](bugs/first-copy-of-the-authority.md)
+- [A mirror of a small and a large disk never got its first copy (J7)](bugs/first-copy-of-unequal-disks.md)
 - [A crash during a flash drain lost the last writes (L9)](bugs/flash-drain.md)
 - [An outage of ten seconds threw the journal away (L4)](bugs/flash-outage.md)
 - [A purged volume's key stayed although its clone was flattened](bugs/flattening-kept-a-purged-key.md)
@@ -354,6 +360,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A restored backup dropped writes on credit because nodes called a moment late](bugs/late-holders-of-a-backup.md)
 - [Late news that nothing was live could make a merge drop live blocks](bugs/late-news-of-nothing.md)
 - [A purge that had been called off destroyed a kept volume](bugs/late-purge.md)
+- [A repeat of a restore failed, although its volume was whole (F20, J28)](bugs/late-repeat-of-a-restore.md)
 - [Late spindles made a volume wait for a dead node (R8)](bugs/late-spindles.md)
 - [A late request without guards undid later ones](bugs/late-unguarded-requests.md)
 - [Old data was served when the nodes that knew better were late (M3)](bugs/late-witnesses.md)
@@ -423,6 +430,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Parallel clones of one Proxmox template failed (P96)](bugs/proxmox-parallel-clones.md)
 - [A Proxmox disk's path led to another guest's disk (P96, P97)](bugs/proxmox-path.md)
 - [A stop of an API server killed Proxmox's tasks (P79, P96)](bugs/proxmox-signals.md)
+- [A purged volume's schedule kept its target (J30)](bugs/purged-volume-kept-its-target.md)
 - [A node whose journal was late overwrote pieces that only the journal knew](bugs/put-without-journal.md)
 - [Under a cap, one queue starved another](bugs/queue-starves-under-cap.md)
 - [What one seed in a thousand found](bugs/rare-seeds.md)
@@ -456,6 +464,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A guest that has rested since a change of owner cannot write in an outage](bugs/resting-writer-waits.md)
 - [After a blackout, a client that kept changing gateways was never served (H6)](bugs/restless-client.md)
 - [A restore erased every store below its etcd prefix (P49)](bugs/restore-above-other-stores.md)
+- [A restore or a standby came back as an open volume of zeros (F17)](bugs/restore-became-an-empty-volume.md)
 - [An instant restore took writes before its backup was pinned](bugs/restore-before-its-pin.md)
 - [After a restore, one encoded extent hung its whole volume (M12)](bugs/restore-hangs-the-volume.md)
 - [A restore served older bytes, with no error](bugs/restore-in-silence.md)
@@ -476,9 +485,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After a wrong store, the right one was refused (M9)](bugs/right-store-refused.md)
 - [One node's key could delete every piece, or stop the cell until a restore (S2)](bugs/rogue-node.md)
 - [A gateway that slept through a rollback served the old volume (W3)](bugs/rollback-and-old-owner.md)
+- [A backup was of what came after its command (F1)](bugs/rollback-overtook-a-backup.md)
 - [A tenant's admin passed its quota by rolling back](bugs/rollback-passes-quota.md)
-- [Status settled a root key without a cell](bugs/root-key-settled-without-a-cell.md)
 - [Room in a bucket was never freed after a damaged backup or a lost cluster](bugs/room-in-a-bucket-was-never-freed.md)
+- [Status settled a root key without a cell](bugs/root-key-settled-without-a-cell.md)
 - [`recover --without` before the finish barred going back](bugs/roster-before-the-finish.md)
 - [One rotten object stopped a volume's backups for good](bugs/rotten-object-stopped-backups.md)
 - [After a blackout, status asked for a node that was running to be brought back](bugs/running-node-blamed.md)
@@ -486,6 +496,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A seal was lost with the store, and cleaned blocks with it](bugs/seal-lost-with-the-store.md)
 - [A second cluster's pin was void, so its guest lost its disk](bugs/second-cluster-s-pin-was-void.md)
 - [A second restore was refused as a rollback (M13)](bugs/second-restore.md)
+- [A second schedule deleted the first one's snapshots (F8)](bugs/second-schedule-deleted-snapshots.md)
 - [Hosts of a shared volume wait, or are dropped](bugs/shared-hosts-wait.md)
 - [Disks' names shifted, and the node did not start](bugs/shifted-names.md)
 - [A lost block could not return once its extent had been signed](bugs/signed-beside-unsigned-formers.md)
