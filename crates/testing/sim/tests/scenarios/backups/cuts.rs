@@ -7,6 +7,7 @@ use weir_admin::Named;
 use weir_admin::backups::NewBackupSchedule;
 use weir_admin::snapshots::Take;
 use weir_commands::schedules::Plan;
+use weir_commands::shipments::Kind;
 use weir_commands::snapshots::{RollBack, RollbackTarget};
 use weir_core::CellId;
 use weir_sim::backups::{Contents, Disk, Made, Site};
@@ -133,7 +134,11 @@ fn the_volumes_of_one_schedule_are_of_one_instant_and_keep_their_last_whole_pair
     // Only one of the next two is made.
     cluster.process(Machine::Mover(0)).crash();
     let unended = || {
-        cluster.wait("a list", client.list_shipments()).unwrap().into_iter().find(|it| !it.state.has_ended())
+        cluster
+            .wait("a list", client.list_shipments())
+            .unwrap()
+            .into_iter()
+            .find(|it| it.kind == Kind::Backup && !it.state.has_ended())
     };
     cluster.wait_until("the next turn", || unended().is_some());
     cluster.wait("a cancellation", client.cancel_shipment(unended().unwrap().id)).unwrap();
