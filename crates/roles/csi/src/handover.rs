@@ -70,10 +70,13 @@ impl fmt::Display for NodeId {
     }
 }
 
-/// Where one attachment is served. Its `nqn` is a secret, so it goes into no log or error.
+/// Where one attachment is served. Neither NQN goes into a log or an error.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
+    /// The kernel shows this to every pod.
     pub nqn: String,
+    /// This is what the kernel is told to ask for, and it shows that to nobody. An attachment from before version 12 has none.
+    pub secret_nqn: Option<String>,
     pub uuid: String,
     pub portals: Vec<String>,
 }
@@ -87,10 +90,11 @@ pub struct Handover {
 
 impl Handover {
     pub fn into_context(self) -> BTreeMap<String, String> {
-        let Target { nqn, uuid, portals } = self.target;
+        let Target { nqn, secret_nqn, uuid, portals } = self.target;
         let always = [("nqn", nqn), ("uuid", uuid), ("portals", portals.join(","))];
         let blank_at = self.blank_at.map(|at| ("blankAt", at.to_string()));
-        always.into_iter().chain(blank_at).map(|(key, value)| (key.into(), value)).collect()
+        let secret_nqn = secret_nqn.map(|it| ("secretNqn", it));
+        always.into_iter().chain(blank_at).chain(secret_nqn).map(|(key, value)| (key.into(), value)).collect()
     }
 
     pub fn from_context(context: &BTreeMap<String, String>) -> Result<Self> {
@@ -103,8 +107,9 @@ impl Handover {
             context.get(key).filter(is_usable).cloned().ok_or_else(missing)
         };
         let portals = field("portals", "-_.:[]%,")?.split(',').map(Into::into).collect();
+        let secret_nqn = context.get("secretNqn").map(|_| field("secretNqn", "-.:")).transpose()?;
         Ok(Self {
-            target: Target { nqn: field("nqn", "-.:")?, uuid: field("uuid", "-")?, portals },
+            target: Target { nqn: field("nqn", "-.:")?, secret_nqn, uuid: field("uuid", "-")?, portals },
             blank_at: context.get("blankAt").and_then(|at| at.parse().ok()),
         })
     }

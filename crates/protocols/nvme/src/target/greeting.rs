@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use weir_core::NvmePassword;
 use weir_host::Inbox;
 use weir_host::net::Stream;
 
@@ -27,6 +28,7 @@ pub struct Greeted {
 pub struct Connect {
     pub command: u16,
     pub subsystem: String,
+    pub password: Option<NvmePassword>,
     /// A host may say anything here. It must say the same on each queue of a controller.
     pub host: String,
     pub host_id: uuid::Uuid,
@@ -42,8 +44,15 @@ impl Connect {
     }
 
     pub fn refuse(&self, replies: &Replies, status: Status) {
-        // With this a host reports that the subsystem's name is at fault, as an offset within the command's data.
-        let field = 1 << 16 | connect::SUBSYSTEM_NQN as u64;
+        // Linux would log the password after either of these, unless it is told that its own NQN is at fault.
+        let (status, offset) = match (status, self.password) {
+            (Status::INVALID_CONNECTION | Status::INVALID_HOST, Some(_)) => {
+                (Status::INVALID_CONNECTION, connect::HOST_NQN)
+            }
+            _ => (status, connect::SUBSYSTEM_NQN),
+        };
+        // With this a host reports which name is at fault, as an offset within the command's data.
+        let field = 1 << 16 | offset as u64;
         replies.complete_with(
             self.command,
             status,
@@ -79,9 +88,12 @@ impl Connect {
             let text = data[offset..][..connect::NQN_BYTES].split(|&byte| byte == 0).next();
             String::from_utf8_lossy(text.unwrap_or_default()).into_owned()
         };
+        let asked = text_at(connect::SUBSYSTEM_NQN);
+        let (subsystem, password) = NvmePassword::split_off(&asked);
         Ok(Self {
             command: command.id(),
-            subsystem: text_at(connect::SUBSYSTEM_NQN),
+            subsystem: subsystem.into(),
+            password,
             host: text_at(connect::HOST_NQN),
             host_id: uuid::Uuid::from_bytes(
                 *data[connect::HOST_ID..].first_chunk().expect("it is long enough"),

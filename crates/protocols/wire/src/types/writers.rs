@@ -10,7 +10,9 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, FencingToken, Identity, NvmeKey, Role, StoreId, VolumeId, is_plain_name};
+use weir_core::{
+    CellId, FencingToken, Identity, NvmeKey, NvmePassword, Role, StoreId, VolumeId, is_plain_name,
+};
 
 use crate::types::nvme_hosts::{NvmeHost, is_nvme_host};
 use crate::{AdminError, refusal};
@@ -87,6 +89,8 @@ pub struct Attachment {
     pub nvme_key: Added<10, NvmeKey>,
     /// NVMe/TCP serves it to no other. This is the only field that changes once it has been made.
     pub host: Added<11, NvmeHost>,
+    /// With this, NVMe/TCP serves it only to a host that adds it to the NQN.
+    pub nvme_password: Added<12, NvmePassword>,
 }
 
 /// What the maker of an attachment has said of its user.
@@ -103,7 +107,7 @@ impl Attachment {
     const MAX_TEXT_BYTES: usize = 300;
 
     pub fn at(id: AttachmentId, gateway: String, address: String, accepts_late_writes: bool) -> Self {
-        let (standbys, portals, made_for, nvme_key, host) = Default::default();
+        let (standbys, portals, made_for, nvme_key, host, nvme_password) = Default::default();
         Self {
             id,
             gateway,
@@ -114,6 +118,7 @@ impl Attachment {
             made_for,
             nvme_key,
             host,
+            nvme_password,
         }
     }
 
@@ -139,6 +144,7 @@ impl Attachment {
     pub fn hide_secrets(&mut self) {
         self.id = AttachmentId::HIDDEN;
         self.nvme_key = self.nvme_key.map(|_| NvmeKey::HIDDEN);
+        self.nvme_password = self.nvme_password.map(|_| NvmePassword::HIDDEN);
     }
 
     /// Whether it has been made for an NVMe host or a hypervisor, which is never asked whose tenant it is.
@@ -178,8 +184,10 @@ impl Attachment {
             }
         }
         self.host.get().map_or(Ok(()), NvmeHost::check)?;
-        if self.nvme_key.get() == Some(&NvmeKey::HIDDEN) {
-            return Err(refusal!(InvalidRequest, "a key for NVMe/TCP cannot be all zeros"));
+        if self.nvme_key.get() == Some(&NvmeKey::HIDDEN)
+            || self.nvme_password.get() == Some(&NvmePassword::HIDDEN)
+        {
+            return Err(refusal!(InvalidRequest, "a key or a password for NVMe/TCP cannot be all zeros"));
         }
         let count = self.gateways().count();
         if count.max(self.portals.get().map_or(0, Vec::len)) > Self::MAX_GATEWAYS {

@@ -7,6 +7,7 @@ use weir_commands::admin::{Fence, GetClusterVersion};
 use weir_commands::guarded::{AttachWithSeed, DetachIfUnused};
 use weir_commands::scope::Scope;
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, VolumeReport};
+use weir_core::NvmePassword;
 use weir_core::compat::{Added, Gate};
 use weir_rpc::Call;
 use weir_wire::types::Outcome;
@@ -14,6 +15,7 @@ use weir_wire::types::nvme_hosts::NvmeHost;
 use weir_wire::types::writers::{Attachment, AttachmentId, MadeFor};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
+use super::paths::new_secret;
 use super::{NvmeTarget, migration};
 use crate::{Client, Named, RequestId, Result};
 
@@ -34,6 +36,8 @@ pub struct Attach {
     pub accepts_late_writes: bool,
     /// Whether it gets a key for NVMe/TCP even if its gateways would serve it without.
     pub nvme_tls: bool,
+    /// Whether it gets a password for NVMe/TCP, unless it gets a key. That needs version 12.
+    pub nvme_password: bool,
     /// Whatever this leaves open is taken from the first NVMe host that connects. Anything else needs version 11.
     pub host: NvmeHost,
     pub made_for: Added<10, MadeFor>,
@@ -94,7 +98,16 @@ impl Client {
         attach: Attach,
     ) -> Result<Attached> {
         let Attach {
-            gateways, address, mode, accepts_late_writes, nvme_tls, host, made_for, revision, ..
+            gateways,
+            address,
+            mode,
+            accepts_late_writes,
+            nvme_tls,
+            nvme_password,
+            host,
+            made_for,
+            revision,
+            ..
         } = attach;
         let gateway =
             gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
@@ -128,9 +141,16 @@ impl Client {
                     Attachment::at(AttachmentId::HIDDEN, gateway.clone(), address, accepts_late_writes);
                 new.made_for = made_for;
                 self.add_paths(cell, &mut new, &gateways[1..], nvme_tls, must_run).await?;
-                if host != NvmeHost::default() && new.serves_nvme() {
+                let (has_host, has_password) =
+                    (host != NvmeHost::default(), nvme_password && new.nvme_key.get().is_none());
+                if (has_host || has_password) && new.serves_nvme() {
                     let version = cell.ask(&GetClusterVersion { gate: Gate::ALWAYS }).await?;
-                    new.host = Added::new(Gate::open(version)?, host);
+                    if has_host {
+                        new.host = Added::new(Gate::open(version)?, host);
+                    }
+                    if has_password {
+                        new.nvme_password = Added::new(Gate::open(version)?, NvmePassword(new_secret()));
+                    }
                 }
                 if mode == AttachMode::Migrate
                     && is_current

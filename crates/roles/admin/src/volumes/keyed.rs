@@ -28,11 +28,15 @@ impl Client {
                 if !found.gateways().eq(&attach.gateways)
                     || hypervisor.is_none_or(|it| it != found.hypervisor())
                     || (attach.nvme_tls && found.nvme_key.get().is_none())
+                    || (attach.nvme_password
+                        && found.serves_nvme()
+                        && found.nvme_key.get().is_none()
+                        && found.nvme_password.get().is_none())
                     || found.host.get().is_some_and(|it| !it.may_be(&attach.host))
                 {
                     let why = refusal!(
                         AttachmentConflict,
-                        "'{name}' has an attachment '{key}' with other gateways, another hypervisor, another host or no TLS"
+                        "'{name}' has an attachment '{key}' with other gateways, another hypervisor, another host, no TLS or no password"
                     );
                     return Err(why.volume(name));
                 }

@@ -29,8 +29,10 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 /// What an NVMe/TCP host needs in order to connect to an attachment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct NvmeTarget {
-    /// Unless there is a key, whoever knows this and is on a trusted network can read and write the volume.
+    /// Unless there is a key or a `secret_nqn`, whoever knows this and is on a trusted network can read and write the volume.
     pub nqn: String,
+    /// If there is one, a host must ask for this. It is the NQN with the attachment's password.
+    pub secret_nqn: Option<String>,
     /// The UUID of the subsystem's only namespace.
     pub uuid: String,
     /// There is a `HOST:PORT` for each gateway. The preferred one comes first.
@@ -56,7 +58,8 @@ impl NvmeTarget {
         let NvmeHost { nqn: host_nqn, id: host_id, addresses: host_addresses, .. } =
             attachment.host.get().cloned().unwrap_or_default();
         let (nqn, uuid) = (id.nqn(), id.namespace_uuid().to_string());
-        Some(Self { nqn, uuid, portals, tls_key, host_nqn, host_id, host_addresses })
+        let secret_nqn = attachment.nvme_password.get().map(|password| password.added_to(&nqn));
+        Some(Self { nqn, secret_nqn, uuid, portals, tls_key, host_nqn, host_id, host_addresses })
     }
 }
 
@@ -119,8 +122,7 @@ impl Client {
             }
         }
         if wants_tls {
-            let secret = aws_lc_rs::rand::generate(&aws_lc_rs::rand::SystemRandom::new());
-            new.nvme_key = Added::new(gate, NvmeKey(secret.expect("the system has randomness").expose()));
+            new.nvme_key = Added::new(gate, NvmeKey(new_secret()));
         }
         Ok(())
     }
@@ -164,6 +166,12 @@ impl Client {
             self.host().sleep(BETWEEN_TRIES).await;
         }
     }
+}
+
+pub(super) fn new_secret<const BYTES: usize>() -> [u8; BYTES] {
+    let mut secret = [0; BYTES];
+    aws_lc_rs::rand::fill(&mut secret).expect("the system has randomness");
+    secret
 }
 
 fn not_running(gateway: &str) -> weir_wire::AdminError {

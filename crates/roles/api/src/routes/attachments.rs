@@ -44,8 +44,11 @@ pub struct NbdTarget {
 
 #[derive(Serialize, ToSchema)]
 pub struct NvmeTarget {
-    /// This is a secret unless there is a `tls_key`: whoever knows it, and is on a trusted network, can read and write the volume.
+    /// This is a secret unless there is a `tls_key` or a `secret_nqn`: whoever knows it, and is on a trusted network, can read and write the volume.
     nqn: String,
+    /// If this secret is not null, a host must connect to it instead of `nqn`. The host then lists the subsystem as `nqn`.
+    #[schema(required)]
+    secret_nqn: Option<String>,
     /// The UUID of the subsystem's only namespace.
     uuid: String,
     /// There is a `HOST:PORT` for each gateway.
@@ -75,6 +78,7 @@ impl From<volumes::Attachment> for Attachment {
         let volumes::Attachment { key, hypervisor, gateway, standbys, uri, export, nvme, .. } = it;
         let nvme = nvme.map(|it| NvmeTarget {
             nqn: it.nqn,
+            secret_nqn: it.secret_nqn,
             uuid: it.uuid,
             portals: it.portals,
             tls_key: it.tls_key.map(|key| key.reveal()),
@@ -124,6 +128,10 @@ pub struct NewAttachment {
     /// Whether NVMe/TCP is to serve it only over TLS, with a key of its own. That is so anyway if one of the gateways trusts no network.
     #[serde(default)]
     nvme_tls: bool,
+    /// Whether it gets a `secret_nqn`, unless it gets a key. Ask for that if the host has users or containers that you do not trust,
+    /// since Linux shows them `nqn`. It needs version 12.
+    #[serde(default)]
+    nvme_password: bool,
     /// The NVMe host that it is for. That needs version 11. Whatever is left out is taken from the first host that connects.
     host: Option<NvmeHost>,
 }
@@ -166,6 +174,7 @@ pub async fn attach(
             mode,
             accepts_late_writes: false,
             nvme_tls: new.nvme_tls,
+            nvme_password: new.nvme_password,
             host: nvme_hosts::NvmeHost::named(host.nqn, host.id.as_deref(), &host.addresses)?,
             made_for: Added::always(made_for),
             revision,

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 use tonic::{Code, Status};
 
@@ -56,7 +56,7 @@ pub async fn attach(mut weir: Session<'_>, gateways: &[String], wanted: &Attach)
             let host = json!({ "nqn": node.host_nqn(), "id": node.host_id().to_string(), "addresses": node.addresses });
             let gateways = choose_gateways(&mut weir, gateways, name, &node).await?;
             let new = json!({ "gateways": gateways, "hypervisor": node.name, "host": host });
-            match weir.put(&volume.unchanged(&format!("/attachments/{key}")), Some(new)).await {
+            match make(&mut weir, &volume, &key, new).await {
                 // Another try has chosen other gateways.
                 Err(why) if is(&why, &["attachment_conflict"]) => {
                     weir.volume(name).await?.attachment(&key).ok_or(why)?.clone()
@@ -79,6 +79,24 @@ pub async fn attach(mut weir: Session<'_>, gateways: &[String], wanted: &Attach)
     let may_format = access.form != Form::Block && !access.is_read_only();
     let blank_at = if may_format { probe(&mut weir, &volume, &target.uuid).await? } else { None };
     Ok(Attached { publish_context: Handover { target, blank_at }.into_context() })
+}
+
+/// A pod can learn all else that its node shows a gateway, and has the node's address. So the attachment gets a password.
+async fn make(weir: &mut Session<'_>, volume: &Volume, key: &str, new: Value) -> Result<Attachment> {
+    let (path, mut with_password) = (volume.unchanged(&format!("/attachments/{key}")), new.clone());
+    with_password["nvme_password"] = true.into();
+    match weir.put(&path, Some(with_password)).await {
+        // A server of 0.4.0 does not know the field, and serves no cell that has passwords.
+        Err(why) if is(&why, &["needs_upgrade", "invalid_request"]) => {
+            let made = weir.put(&path, Some(new)).await?;
+            tracing::warn!(
+                volume = volume.name,
+                "the disk has no password, so any pod of its node can open it: finish Weir's upgrade"
+            );
+            Ok(made)
+        }
+        made => made,
+    }
 }
 
 /// Returns a time at which the attached volume held nothing, which spares the node reading all of it before it formats it.

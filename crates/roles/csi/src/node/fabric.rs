@@ -19,6 +19,7 @@ use crate::handover::{NodeId, Target};
 use crate::server::Result;
 
 const FABRICS: &str = "/dev/nvme-fabrics";
+const LOG_IS_RESTRICTED: &str = "/proc/sys/kernel/dmesg_restrict";
 const GREETED_WITHIN: Duration = Duration::from_secs(2);
 const GREETING_BYTES: u8 = 128;
 const WAIT_FOR: Duration = Duration::from_secs(30);
@@ -96,6 +97,11 @@ pub fn connect(node: &NodeId, target: &Target) -> Result<Disk> {
     if line_in("/sys/module/nvme_core/parameters".as_ref(), "multipath") != "Y" {
         return Err(Status::failed_precondition("the node's kernel needs nvme_core.multipath=Y"));
     }
+    // Before 5.16, Linux logs the NQN that it has asked for.
+    if target.secret_nqn.is_some() && !fs::read_to_string(LOG_IS_RESTRICTED).is_ok_and(|it| it.trim() == "1")
+    {
+        fs::write(LOG_IS_RESTRICTED, "1").doing("keep pods from reading the kernel's log")?;
+    }
     let failures = add_paths(node, target).join("; ");
     if controllers(target).is_empty() {
         return Err(Status::unavailable(format!("cannot connect to any gateway: {failures}")));
@@ -125,7 +131,7 @@ fn add_path(node: &NodeId, target: &Target, portal: &str) -> io::Result<()> {
         let options = format!(
             "transport=tcp,{},nqn={},hostnqn={},hostid={},reconnect_delay=1,ctrl_loss_tmo=-1",
             written(at),
-            target.nqn,
+            target.secret_nqn.as_ref().unwrap_or(&target.nqn),
             node.host_nqn(),
             node.host_id()
         );

@@ -52,6 +52,9 @@ impl Turn<'_> {
             fabric::disconnect(&record.target)?;
             record.staging.iter().try_for_each(|it| mounts::unmount(&it.path))?;
             record = Record::new(target);
+        } else {
+            // A plugin of 0.4.0 has left this out of its record.
+            record.target.secret_nqn = target.secret_nqn.or(record.target.secret_nqn);
         }
         let staging = Staging { path, form: access.form.clone(), is_read_only: access.is_read_only() };
         if let Some(old) = record.staging.as_ref().filter(|&old| *old != staging)

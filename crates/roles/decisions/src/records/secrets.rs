@@ -1,4 +1,4 @@
-//! Takes the secrets out of a record, and puts them back. They are the keys of extents, credits, volumes, buckets and remotes, and attachments' tokens and keys.
+//! Takes the secrets out of a record, and puts them back. They are the keys of extents, credits, volumes, buckets and remotes, and attachments' tokens, keys and passwords.
 
 use weir_core::compat;
 use weir_host::bucket::Address;
@@ -37,6 +37,8 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
             volume.writers.tokens_mut().for_each(|token| change_token(token, &mut change));
             let keys = volume.writers.attachments.all_mut().filter_map(|it| it.nvme_key.get_mut());
             keys.for_each(|key| change(&mut key.0));
+            let passwords = volume.writers.attachments.all_mut().filter_map(|it| it.nvme_password.get_mut());
+            passwords.for_each(|password| change(&mut password.0));
             Some(compat::encode(&volume))
         }
         Key::Uses(_) => {

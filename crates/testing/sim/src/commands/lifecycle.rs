@@ -368,6 +368,7 @@ impl Disk {
             mode: AttachMode::Force,
             accepts_late_writes: false,
             nvme_tls: false,
+            nvme_password: false,
             host: Default::default(),
             made_for: Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, made_for),
             revision: Some(self.seen.attachments_revision),

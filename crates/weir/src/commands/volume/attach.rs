@@ -101,6 +101,7 @@ impl Attach {
             mode,
             accepts_late_writes: self.accept_late_writes,
             nvme_tls: self.nvme_tls,
+            nvme_password: false,
             host: NvmeHost::named(self.host_nqn, self.host_id.as_deref(), &self.host_address)?,
             revision: None,
         };

@@ -72,7 +72,11 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
             let (nqn, id, addresses) =
                 (nvme.host_nqn.clone(), nvme.host_id.clone(), nvme.host_addresses.clone());
             let host = NvmeHost { nqn, id, addresses, ..NvmeHost::default() };
-            format!(", and as {} at {}{tls}, for {host}", nvme.nqn, nvme.portals.join(" or "))
+            format!(
+                ", and as {} at {}{tls}, for {host}",
+                nvme.secret_nqn.as_ref().unwrap_or(&nvme.nqn),
+                nvme.portals.join(" or ")
+            )
         });
         format!("at {gateway}{standbys}, as {uri}{}", nvme.unwrap_or_default())
     };

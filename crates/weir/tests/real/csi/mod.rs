@@ -2,12 +2,13 @@
 
 mod controller;
 mod node;
+mod pods;
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::fs::File;
 use std::os::unix::net::UnixStream;
-use std::process::Child;
+use std::process::{Child, Command};
 use std::sync::LazyLock;
 use std::thread;
 
@@ -29,7 +30,14 @@ static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
 
 fn start() -> Cluster {
-    let cluster = Cluster::start(&spec("tls = true\napi_servers = 2\ngateways = 2\nnvme = true", &[1024; 4]));
+    with_credentials(Cluster::start(&usual_spec()))
+}
+
+fn usual_spec() -> String {
+    spec("tls = true\napi_servers = 2\ngateways = 2\nnvme = true", &[1024; 4])
+}
+
+fn with_credentials(cluster: Cluster) -> Cluster {
     let mut issue = cluster.command("ca issue platform kubernetes --ca");
     succeed(issue.arg(cluster.path("cluster/tls/ca")).arg("--out").arg(cluster.path("kubernetes")));
     cluster
@@ -111,10 +119,13 @@ struct Controller {
 impl Controller {
     /// It tries the `servers` in their order.
     fn start(cluster: &Cluster, servers: [&str; 2]) -> Self {
+        Self::start_from(weir(), cluster, servers)
+    }
+
+    fn start_from(mut command: Command, cluster: &Cluster, servers: [&str; 2]) -> Self {
         let name = format!("csi-{}", servers.concat());
         let (socket, log) = (cluster.path(&name), cluster.path(&format!("cluster/logs/{name}.log")));
         let addresses = servers.map(|it| cluster.process(it)["address"].as_str().unwrap().to_owned());
-        let mut command = weir();
         command.args(["csi", "controller", "--api", &addresses.join(","), "--socket"]).arg(&socket);
         command.arg("--credentials").arg(cluster.path("kubernetes")).stderr(File::create(log).unwrap());
         let process = command.spawn().unwrap();

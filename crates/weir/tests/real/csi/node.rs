@@ -13,9 +13,9 @@ use crate::guest::Shell;
 use crate::support::{Cluster, unused_address};
 
 const PROGRAMS: &str = "socat mount umount blkid blockdev mkfs.ext4 resize2fs mkfs.xfs xfs_growfs";
-const NODE: &str = "k1";
+pub const NODE: &str = "k1";
 
-fn boot(cluster: &Cluster) -> (Shell, NodeClient<Channel>) {
+pub fn boot(cluster: &Cluster) -> (Shell, NodeClient<Channel>) {
     let (address, programs) = (unused_address(), format!("{} {PROGRAMS}", env!("CARGO_BIN_EXE_weir")));
     let mut guest = Shell::boot(cluster, &programs, &format!(",hostfwd=tcp:{address}-:7000"));
     guest.run(&format!(". /csi.sh; start_plugin {NODE}; forward_calls"));
@@ -31,15 +31,15 @@ fn restart(guest: &mut Shell, node: &NodeClient<Channel>) {
 
 /// A volume that is attached to the guest. A pod has it at `/pods/POD`.
 #[derive(Clone)]
-struct Disk {
+pub struct Disk {
     node: NodeClient<Channel>,
     id: String,
     capability: VolumeCapability,
-    context: Context,
+    pub context: Context,
 }
 
 impl Disk {
-    fn attach(
+    pub fn attach(
         controller: &Controller,
         node: &NodeClient<Channel>,
         id: &str,
@@ -70,6 +70,10 @@ impl Disk {
         settle(async || self.node.clone().node_stage_volume(self.staging()).await).map(drop)
     }
 
+    pub fn try_to_stage(&self) -> Result<(), Status> {
+        RUNTIME.block_on(self.node.clone().node_stage_volume(self.staging())).map(drop)
+    }
+
     fn publish(&self, pod: &str, readonly: bool) -> Result<(), Status> {
         let Stage { volume_id, staging_target_path, volume_capability, .. } = self.staging();
         let publish = Publish {
@@ -92,11 +96,11 @@ impl Disk {
     }
 
     /// Each call is made twice at once.
-    fn start(&self, pod: &str) {
+    pub fn start(&self, pod: &str) {
         at_once(2, |_| self.stage().and_then(|()| self.publish(pod, false)).unwrap());
     }
 
-    fn stop(&self, pod: &str) {
+    pub fn stop(&self, pod: &str) {
         at_once(2, |_| {
             self.unpublish(pod);
             self.unstage().unwrap();
@@ -282,7 +286,7 @@ fn a_block_device_is_shared_grown_and_kept_from_readers_and_a_fenced_node_can_st
     old.stop("a");
     let fresh = Disk::attach(&controller, &node, "data", &for_one_pod);
     fresh.stage().unwrap();
-    assert!(RUNTIME.block_on(old.node.clone().node_stage_volume(old.staging())).is_err());
+    assert!(old.try_to_stage().is_err());
     fresh.publish("a", false).unwrap();
     guest.run("check /pods/a saved; [ ! -e /pods/a/late ]");
 }

@@ -1,6 +1,7 @@
 //! Decides what a new connection has shown: an attachment's key, or only that it comes from a trusted network.
 //!
-//! One port serves both. An attachment that has a key is served only over TLS with that key, on every queue.
+//! One port serves both. An attachment that has a key is served only over TLS with that key, on every queue. One that
+//! has a password needs that on every queue.
 
 use std::future::poll_fn;
 use std::io;
@@ -8,11 +9,12 @@ use std::net::IpAddr;
 use std::rc::Rc;
 
 use bytes::BytesMut;
-use weir_core::NvmeKey;
+use weir_core::{NvmeKey, NvmePassword};
 use weir_host::net::Stream;
 use weir_nvme::KeyIdentity;
+use weir_nvme::target::Connect;
 use weir_tls::psk::{FIRST_BYTE, Offer};
-use weir_wire::types::writers::{Anchor, AttachmentId};
+use weir_wire::types::writers::{Anchor, Attachment, AttachmentId};
 
 use super::{Nvme, look_up};
 
@@ -25,9 +27,26 @@ pub enum Proof {
     KeyOf(AttachmentId, NvmeKey),
 }
 
+/// What an attachment asks of each queue. It never changes.
+#[derive(Clone, Copy, Default)]
+pub struct Secrets {
+    pub key: Option<NvmeKey>,
+    password: Option<NvmePassword>,
+}
+
+impl Secrets {
+    pub fn of(attachment: &Attachment) -> Self {
+        Self { key: attachment.nvme_key.get().copied(), password: attachment.nvme_password.get().copied() }
+    }
+
+    pub fn are_shown_by(&self, proof: &Proof, connect: &Connect) -> bool {
+        proof.allows(&connect.subsystem, self.key.as_ref()) && connect.password == self.password
+    }
+}
+
 impl Proof {
     /// Whether that is enough to connect to the `subsystem` of an attachment which has this `key`.
-    pub fn allows(&self, subsystem: &str, key: Option<&NvmeKey>) -> bool {
+    fn allows(&self, subsystem: &str, key: Option<&NvmeKey>) -> bool {
         match self {
             Self::TrustedNetwork => key.is_none(),
             Self::KeyOf(attachment, shown) => attachment.nqn() == subsystem && key == Some(shown),
@@ -70,7 +89,7 @@ impl Nvme {
     async fn key_of(&self, attachment: AttachmentId) -> Option<NvmeKey> {
         let all = (attachment, 0)..=(attachment, u16::MAX);
         if let Some((_, controller)) = self.controllers.borrow().range(all).next() {
-            return controller.key;
+            return controller.secrets.key;
         }
         let volume =
             self.front.locator.name_at(Anchor::Attachment(attachment), Some(&self.strangers)).await.ok()?;

@@ -11,13 +11,13 @@ use std::time::Duration;
 use futures::channel::mpsc;
 use futures::future::{pending, select_all};
 use futures::{FutureExt, StreamExt};
-use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Signal};
 use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, Replies, Subsystem};
 use weir_nvme::{Broken, Command, Kind, Violation};
 use weir_wire::types::nvme_hosts::Sighting;
 
+use super::access::Secrets;
 use super::association::{self, Event};
 use super::presence::Presence;
 use super::size::SizeQuestions;
@@ -39,8 +39,7 @@ pub struct Controller {
     rank: usize,
     is_cut_off: Cell<bool>,
     seen: Sighting,
-    /// An attachment's key never changes.
-    pub key: Option<NvmeKey>,
+    pub secrets: Secrets,
     admin: RefCell<Admin>,
     /// This is raised after each command, and when the path changes.
     commanded: Signal,
@@ -63,7 +62,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let (Path { export, attachment, rank, has_standby, seen, is_anothers, hold }, (events, news)) =
         (path, mpsc::unbounded());
     let volume = export.info.clone();
-    let key = export.attachment.as_ref().and_then(|made| made.nvme_key.get().copied());
+    let secrets = export.attachment.as_ref().map(Secrets::of).unwrap_or_default();
     let is_unreported = export.guard.cell.uses.gate().is_none();
     let presence = is_unreported.then(|| Presence::report(&front.host, &export, attachment, &connect.host));
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
@@ -81,7 +80,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         is_cut_off: false.into(),
         admin: Admin::new(id, subsystem, nvme.state_of(rank, false), &connect).into(),
         seen,
-        key,
+        secrets,
         commanded: Signal::default(),
         size_questions: SizeQuestions::default(),
         replies: Replies::new(dialect),

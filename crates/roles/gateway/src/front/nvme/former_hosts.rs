@@ -16,7 +16,7 @@ use weir_nvme::target::{Admin, Connect, Greeted, PathState, Replies, Subsystem};
 use weir_nvme::{Broken, Status};
 use weir_wire::types::writers::AttachmentId;
 
-use super::access::Proof;
+use super::access::{Proof, Secrets};
 use super::controller::Controller;
 
 const MAX_REMEMBERED: usize = 4096;
@@ -28,7 +28,7 @@ pub struct FormerHosts(RefCell<BTreeMap<(AttachmentId, String), FormerHost>>);
 
 struct FormerHost {
     controller: u16,
-    key: Option<NvmeKey>,
+    secrets: Secrets,
     has_multipath: bool,
     left_at: Instant,
     was_told: bool,
@@ -43,7 +43,7 @@ impl FormerHosts {
             (attachment, host.into()),
             FormerHost {
                 controller: controller.id,
-                key: controller.key,
+                secrets: controller.secrets,
                 has_multipath: controller.has_multipath(),
                 left_at: now,
                 was_told: false,
@@ -65,7 +65,7 @@ impl FormerHosts {
     }
 
     pub fn key_of(&self, attachment: AttachmentId, host: &str) -> Option<NvmeKey> {
-        self.0.borrow().get(&(attachment, host.into()))?.key
+        self.0.borrow().get(&(attachment, host.into()))?.secrets.key
     }
 
     /// Call this for an admin queue whose attachment has ended, or an I/O queue without a controller. Returns `None` if it is to
@@ -73,7 +73,7 @@ impl FormerHosts {
     pub fn let_in(&self, Greeted { connect, dialect, .. }: &Greeted, proof: &Proof) -> Option<Empty> {
         let (attachment, mut all) = (AttachmentId::from_nqn(&connect.subsystem)?, self.0.borrow_mut());
         let former = all.get_mut(&(attachment, connect.host.clone()))?;
-        let is_due = proof.allows(&connect.subsystem, former.key.as_ref())
+        let is_due = former.secrets.are_shown_by(proof, connect)
             && match dialect.queue {
                 0 => std::mem::replace(&mut former.was_told, true),
                 _ => former.queues != 0 && connect.controller == former.controller,

@@ -23,7 +23,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 
-use access::Proof;
+use access::{Proof, Secrets};
 use controller::Controller;
 use former_hosts::{FormerHosts, SHOWN_EMPTY_FOR};
 use futures::FutureExt;
@@ -165,7 +165,7 @@ impl Nvme {
         let rank =
             made.and_then(|made| made.rank_of(&front.locator.config.name)).ok_or(Refusal::NotServedHere)?;
         let has_standby = made.is_some_and(|made| rank + 1 < made.gateways().count());
-        if !proof.allows(&connect.subsystem, made.and_then(|made| made.nvme_key.get())) {
+        if !made.is_some_and(|made| Secrets::of(made).are_shown_by(proof, connect)) {
             return Err(Refusal::WrongKey);
         }
         let is_anothers = binding::bind(&front.host, &export, attachment, &seen).await?.boxed_local();
@@ -196,9 +196,7 @@ impl Nvme {
     ) -> Option<Rc<Controller>> {
         let key = (AttachmentId::from_nqn(&connect.subsystem)?, connect.controller);
         let controller = self.controllers.borrow().get(&key).cloned();
-        controller.filter(|it| {
-            proof.allows(&connect.subsystem, it.key.as_ref()) && it.take_place(seen, dialect.queue)
-        })
+        controller.filter(|it| it.secrets.are_shown_by(proof, connect) && it.take_place(seen, dialect.queue))
     }
 
     /// It is drawn at random, so that a queue which was meant for an earlier controller does not take a place in this one.

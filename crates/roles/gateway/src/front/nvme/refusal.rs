@@ -14,7 +14,7 @@ pub enum Refusal {
     CellsUnknown,
     #[error("the attachment was not made for NVMe/TCP at this gateway")]
     NotServedHere,
-    #[error("the host has not shown the attachment's key, or has shown another's")]
+    #[error("the host has not shown the attachment's key or password, or has shown another's")]
     WrongKey,
     #[error(transparent)]
     OtherHost(#[from] OtherHost),

@@ -83,6 +83,7 @@ pub fn attaching(volume: &Named, key: &str, mode: AttachMode) -> Attach {
         mode,
         accepts_late_writes: false,
         nvme_tls: false,
+        nvme_password: false,
         host: Default::default(),
         made_for: Added::new(Gate::early(), MadeFor { key: Some(key.into()), hypervisor: None }),
         revision: None,

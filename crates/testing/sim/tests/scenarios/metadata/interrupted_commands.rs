@@ -56,6 +56,7 @@ fn no_attachment_is_made_without_nvme_because_a_new_leader_has_not_heard_its_gat
             mode: AttachMode::Exclusive,
             accepts_late_writes: false,
             nvme_tls: false,
+            nvme_password: false,
             host: Default::default(),
             made_for: Default::default(),
             revision: None,
