@@ -78,11 +78,20 @@ sub works($export, $action) {
     return system('sh', '-c', 'qemu-io "$@" >/dev/null 2>&1', 'sh', @arguments) == 0;
 }
 
-# Keeps a reader connected, and returns what ends it.
-sub hold($export) {
-    my $pid = open2(my $from, my $to, 'qemu-io', '-r', image_of($export));
+# Keeps a client connected, and returns what ends it.
+sub hold($export, $is_writable = 0) {
+    my $pid = open2(my $from, my $to, 'qemu-io', $is_writable ? () : '-r', image_of($export));
     sysread($from, my $prompt, 1) or die "cannot open $export";
     return sub { close($to); waitpid($pid, 0); close($from) };
+}
+
+# A client writes, and goes without a goodbye.
+sub vanish_from($export) {
+    my $pid = open2(my $from, my $to, 'qemu-io', image_of($export));
+    print $to "write 0 4k\n";
+    until ((<$from> // die "cannot write to $export") =~ /wrote/) { }
+    kill(KILL => $pid);
+    waitpid($pid, 0);
 }
 
 # Runs `$action`, and returns what delivers its requests again. Those that match `$unanswered` are delivered only then.
@@ -336,7 +345,7 @@ subtest 'a rollback that would be refused is refused before any disk is touched'
     $end->();
 
     $end = hold("lab.$disk");
-    like($check->(), qr/in use by/, 'a reader needs no attachment');
+    like($check->(), qr/used by/, 'a reader needs no attachment');
     $end->();
 
     $end = hold(my $export = activate($disk, 'pve1'));
@@ -346,18 +355,35 @@ subtest 'a rollback that would be refused is refused before any disk is touched'
     ok(works($export, 'write 0 4k'));
 };
 
+subtest "all of a VM's disks are rolled back, or none" => sub {
+    for my $vmid (610, 611) {
+        my @disks = map { allocate($vmid) } 1, 2;
+        $plugin->volume_snapshot($scfg, 'weir', $_, 'fresh') for @disks;
+        ok(works("lab.$disks[0]", 'write -P 6 0 4k'));
+        vanish_from("lab.$disks[1]") if $vmid == 610;
+        my $roll_back = sub {
+            $plugin->volume_rollback_is_possible($scfg, 'weir', $_, 'fresh', []) for @disks;
+            die "the check has passed\n" if $vmid == 610;
+            vanish_from("lab.$disks[1]");
+            $plugin->volume_snapshot_rollback($scfg, 'weir', $_, 'fresh') for @disks;
+        };
+        like(refusal($roll_back), qr/not said goodbye/);
+        ok(works("lab.$disks[0]", 'read -P 6 0 4k'));
+    }
+};
+
 subtest 'a rollback that has passed its check is not refused for a gateway that was missing then' => sub {
-    my ($own, $read) = map { allocate(650) } 1, 2;
-    $plugin->volume_snapshot($scfg, 'weir', $_, 'fresh') for $own, $read;
-    my @ends = (hold(activate($own, 'pve1')), hold("lab.$read"));
+    my ($own, $other) = map { allocate(650) } 1, 2;
+    $plugin->volume_snapshot($scfg, 'weir', $_, 'fresh') for $own, $other;
+    my @ends = (hold(activate($own, 'pve1')), hold("lab.$other", 'writable'));
     kill(STOP => $gateway_pid);
     my $check = sub($disk) { refusal(sub { $plugin->volume_rollback_is_possible($scfg, 'weir', $disk, 'fresh', []) }) };
     is($check->($own), 'no refusal');
     is(refusal(sub { $plugin->volume_snapshot_rollback($scfg, 'weir', $own, 'fresh') }), 'no refusal');
-    like($check->($read), qr/gateway g0/, 'a reader may be waiting for it');
+    like($check->($other), qr/ at g0/, 'a client may be waiting for it');
     kill(CONT => $gateway_pid);
     $_->() for reverse(@ends);
-    sleep(1) until works("lab.$read", 'read 0 4k');
+    sleep(1) until works("lab.$other", 'read 0 4k');
 };
 
 subtest 'a refused deletion leaves a guest its disk' => sub {
@@ -370,13 +396,9 @@ subtest 'a refused deletion leaves a guest its disk' => sub {
     $end->();
     ok(works($export, 'write 0 4k'), 'while its gateway is silent');
 
-    {
-        my $call = \&PVE::Storage::Custom::Weir::Api::call;
-        no warnings 'redefine';
-        local *PVE::Storage::Custom::Weir::Api::call = sub(@it) { $it[2] eq 'gateways' ? { running => [] } : $call->(@it) };
-        like(refusal($free), qr/in use/);
-        ok(works($export, 'write 0 4k'), 'while its gateways have stopped in order');
-    }
+    vanish_from($export);
+    like(refusal($free), qr/not said goodbye/);
+    ok(works($export, 'write 0 4k'), 'while no gateway has its connection');
 
     local ($node, $in_use{pve2}{ $connected{pve2}{"lab.$disk"} }) = ('pve2', 1);
     like(refusal($free), qr/in use/);

@@ -14,8 +14,8 @@ use weir_wire::types::{Answer, Outcome, Portal};
 
 use crate::copies::{AddRemote, AskToRead, ListRemotes, Reading, RemoteReport, RemoveRemote};
 use crate::guarded::{
-    AttachWithSeed, DetachIfUnused, DetachOthers, GrowIfUnchanged, IfUnchanged, RemoveFromCell,
-    RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
+    AttachWithSeed, CheckRollBack, DetachIfUnused, DetachOthers, GrowIfUnchanged, IfUnchanged,
+    RemoveFromCell, RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
 use crate::holds::ChangeHold;
 use crate::mirrors::{
@@ -136,6 +136,7 @@ weir_rpc::service! {
         1430: RemoveFromCell by Operator | Platform | TenantAdmin => Outcome<()>,
         1301: IfUnchanged by Operator | Platform => Outcome<()>,
         1302: RollBackIfUnchanged by Operator | Platform | TenantAdmin => Outcome<()>,
+        4800: CheckRollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         1941: GrowIfUnchanged by Operator | Platform | TenantAdmin => Outcome<()>,
         1943: SnapshotIfUnchanged by Operator | Platform | TenantAdmin | Backup => Outcome<Creation>,
         1303: DetachIfUnused by Operator | Platform | TenantAdmin => Outcome<Fence>,

@@ -8,7 +8,7 @@ use weir_wire::types::writers::{AttachmentId, Attachments};
 use weir_wire::{AdminError, refusal};
 
 use crate::names::RenameVolume;
-use crate::snapshots::{CreateSnapshots, RollBack};
+use crate::snapshots::{CreateSnapshots, RollBack, RollbackTarget};
 use crate::tenants::SetTenant;
 use crate::volumes::{
     CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume, ReserveSpace, SetCompression,
@@ -66,6 +66,21 @@ pub struct RollBackIfUnchanged {
     pub gate: Gate<10>,
     pub revisions: Revisions,
     pub rollback: RollBack,
+}
+
+/// Changes nothing, and is refused as that [`RollBack`] would be now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckRollBack {
+    pub gate: Gate<12>,
+    pub target: RollbackTarget,
+    /// The key of an attachment that the caller will end first. Neither it nor its clients count.
+    pub leaving: Option<String>,
+}
+
+impl CheckRollBack {
+    pub fn rollback(&self) -> RollBack {
+        RollBack { request: 0, targets: vec![self.target] }
+    }
 }
 
 /// Works like [`RollBackIfUnchanged`]. A repeat, which finds that size, passes any revision of the settings.

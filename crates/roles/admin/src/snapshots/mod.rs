@@ -13,7 +13,7 @@ pub use list::Snapshot;
 pub use schedules::Schedule;
 use serde::Serialize;
 pub use take::Take;
-use weir_commands::guarded::{Revisions, RollBackIfUnchanged};
+use weir_commands::guarded::{CheckRollBack, Revisions, RollBackIfUnchanged};
 use weir_commands::seen::no_longer_the_same;
 use weir_commands::snapshots::{
     DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport, volume_name_of,
@@ -123,6 +123,16 @@ impl Client {
     /// Makes volumes as they were at these snapshots. It is refused if somebody else has rolled one back since it was found.
     pub async fn roll_back(&self, request: &RequestId, snapshots: &[Found]) -> Result<RolledBack> {
         self.roll_back_if_unchanged(request, snapshots, Revisions::default()).await
+    }
+
+    /// Fails as a rollback would now, if the attachment with the key `leaving` were ended first.
+    pub async fn check_roll_back(&self, to: &Found, leaving: Option<String>) -> Result<()> {
+        self.check_may::<CheckRollBack>()?;
+        let target = RollbackTarget { volume: to.volume_id, snapshot: to.id };
+        self.cell_numbered(to.id.cell)
+            .await?
+            .ask(&CheckRollBack { gate: Gate::early(), target, leaving })
+            .await?
     }
 
     pub async fn roll_back_if_unchanged(

@@ -60,7 +60,7 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(mirrors::create_mirror))
         .routes(routes!(mirrors::get_mirror, mirrors::end_mirror))
         .routes(routes!(mirrors::set_mirror_role))
-        .routes(routes!(snapshots::roll_back))
+        .routes(routes!(snapshots::check_roll_back, snapshots::roll_back))
         .routes(routes!(attachments::get_attachment, attachments::attach, attachments::detach))
         .routes(routes!(attachments::detach_all))
         .routes(routes!(tenants::list_tenants))

@@ -199,3 +199,26 @@ pub async fn roll_back(
     };
     Ok(Json(caller.run(roll_back).await?.into()))
 }
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Trial {
+    /// The snapshot's own name, without the volume's.
+    snapshot: Name,
+    /// The key of an attachment that you will end first. Neither it nor its clients count.
+    leaving: Option<Name>,
+}
+
+/// Ask whether a rollback would be carried out
+///
+/// It changes nothing, and is refused as the rollback would be just now. Ask it of all of a VM's disks before you roll one back.
+#[utoipa::path(get, path = "/v1/volumes/{volume}/rollback", params(("volume" = Name, Path), Trial),
+    responses((status = 204, description = "Nothing is in its way.")))]
+pub async fn check_roll_back(caller: Caller, At(volume): At<String>, Asking(trial): Asking<Trial>) -> Gone {
+    let check = async move |client: &Client| {
+        let snapshot = client.snapshot(&format!("{volume}@{}", trial.snapshot.0).into(), now()).await?;
+        client.check_roll_back(&snapshot.found(), trial.leaving.map(|key| key.0)).await
+    };
+    caller.run(check).await.map(|()| StatusCode::NO_CONTENT)
+}

@@ -4,6 +4,7 @@
 //! leader that stored such a call would have to resign, at each repeat of it. So no other such call reaches the decisions.
 
 use weir_commands::copies::AskToRead;
+use weir_commands::guarded::CheckRollBack;
 use weir_commands::moves::ListMoves;
 use weir_commands::names::{CheckNameIsUnused, ReleaseNames};
 use weir_commands::recovery::{BeginCell, GoOn};
@@ -28,6 +29,7 @@ const EARLY: &[u16] = &[
     BindHost::METHOD,
     CannotRejoin::METHOD,
     CheckNameIsUnused::METHOD,
+    CheckRollBack::METHOD,
     ClaimShipments::METHOD,
     CountsOnBackup::METHOD,
     FindName::METHOD,

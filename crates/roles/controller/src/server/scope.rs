@@ -68,6 +68,8 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
             check(commands, to, |it| it.check_rollback(&call.rollback))
                 .map(|to| AdminCall::RollBackIfUnchanged(call, to))
         }
+        AdminCall::CheckRollBack(call, to) => check(commands, to, |it| it.check_rollback(&call.rollback()))
+            .map(|to| AdminCall::CheckRollBack(call, to)),
         AdminCall::RemoveVolumes(call, to) => {
             check(commands, to, |it| it.check_removal(&call)).map(|to| AdminCall::RemoveVolumes(call, to))
         }

@@ -178,12 +178,11 @@ impl ControllerState {
         source.map(|it| Added::if_switched_on(self.cell.cluster_version(), it)).unwrap_or_default()
     }
 
-    /// The volumes must have been found unused just now. Each is replaced by a head with a new identifier, so that no
-    /// connection to the old one, and no gateway that owned it, can touch the new one.
-    pub fn roll_back(&mut self, RollBack { request, targets }: &RollBack) -> Result<(), AdminError> {
+    /// Checks all but the volumes' uses. Returns whether the rollback has yet to be carried out.
+    pub fn check_roll_back(&self, RollBack { request, targets }: &RollBack) -> Result<bool, AdminError> {
         self.cell.check_store(self.cx.now)?;
         if self.volumes.is_repeated_rollback(*request, targets)? {
-            return Ok(());
+            return Ok(false);
         }
         let info_of = |id| &self.volumes[id].record.info;
         let kept =
@@ -192,6 +191,15 @@ impl ControllerState {
             kept.map(|it| info_of(it.snapshot).size_bytes.saturating_sub(info_of(it.volume).size_bytes));
         if let more_bytes @ 1.. = growth.fold(0, u64::saturating_add) {
             self.check_flash_for(more_bytes)?;
+        }
+        Ok(true)
+    }
+
+    /// The volumes must have been found unused just now. Each is replaced by a head with a new identifier, so that no
+    /// connection to the old one, and no gateway that owned it, can touch the new one.
+    pub fn roll_back(&mut self, call @ RollBack { request, targets }: &RollBack) -> Result<(), AdminError> {
+        if !self.check_roll_back(call)? {
+            return Ok(());
         }
         for (id, &RollbackTarget { volume, snapshot }) in
             self.cell.take_volume_ids(&mut self.cx, targets.len())?.zip(targets)

@@ -63,7 +63,14 @@ impl ControllerState {
 
     /// Whoever acts on a success must do so in the same step.
     pub fn check_unused(&self, ids: &[VolumeId], advice: &str) -> Result<(), AdminError> {
-        self.volumes.check_unused(self.cx.now, &self.sessions, ids, advice)
+        self.volumes.check_unused(self.cx.now, &self.sessions, ids, None, advice)
+    }
+
+    /// Foresees that check for the time when the attachment with this `key` has ended.
+    pub fn check_unused_after_detach(&self, id: VolumeId, key: Option<&str>) -> Result<(), AdminError> {
+        let mut all = self.volumes.get(id).into_iter().flat_map(|it| it.record.writers.attachments.all());
+        let leaving = key.and_then(|key| all.find(|it| it.key() == Some(key))).map(|it| it.id);
+        self.volumes.check_unused(self.cx.now, &self.sessions, &[id], leaving, "")
     }
 
     /// Returns the volume and its snapshots, which a rename gives new names.

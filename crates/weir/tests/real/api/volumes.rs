@@ -277,3 +277,35 @@ fn a_number_is_taken_only_if_it_fits_the_document_s_int64() {
     user.is_refused(400, "invalid_request", &quota(1 << 63));
     user.expect(200, &quota((1 << 63) - 1));
 }
+
+#[test]
+fn a_rollback_s_trial_is_refused_as_the_rollback_is() {
+    let cluster = start(2, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let disk = user.create("disk", "");
+    user.expect(201, "PUT volumes/disk/snapshots/first");
+    let trial = "GET volumes/disk/rollback?snapshot=first";
+    let are_refused = |code| {
+        user.is_refused(409, code, trial);
+        user.is_refused(
+            409,
+            code,
+            &format!(r#"POST volumes/disk/rollback {{"snapshot": "first", "volume_id": {}}}"#, disk["id"]),
+        );
+    };
+    user.expect(204, trial);
+    user.is_refused(404, "no_such_snapshot", "GET volumes/disk/rollback?snapshot=second");
+    assert_eq!(user.get("volumes/disk")["id"], disk["id"]);
+
+    user.expect(201, r#"PUT volumes/disk/attachments/h1 {"gateways": ["g0"]}"#);
+    are_refused("volume_in_use");
+    user.is_refused(409, "volume_in_use", &format!("{trial}&leaving=h2"));
+    user.expect(204, &format!("{trial}&leaving=h1"));
+    user.expect(204, "DELETE volumes/disk/attachments/h1");
+
+    // Without a mover, the move goes no further than closing the volume.
+    assert!(user.can("disk", "write -P 1 0 64k"));
+    cluster.run(&format!("volume move disk --cell {}", 1 - disk["cell"].as_u64().unwrap()));
+    crate::support::eventually("it is closed", || !user.get("volumes/disk")["closed_for"].is_null());
+    are_refused("volume_closed");
+}

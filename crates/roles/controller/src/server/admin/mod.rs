@@ -38,7 +38,7 @@ use self::settings::{change_admitted, change_if_unchanged};
 use self::shipments::{
     answer_letter, change_mirror, claim_shipments, inquire, start_backups, start_move, start_shipment,
 };
-use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
+use self::snapshots::{check_roll_back, create_snapshots, delete_snapshots, roll_back};
 use super::commands::Commands;
 use super::cordons::{drain, once_recorders_have_followed, withdraw};
 use super::disks::{command_disk, rejoin_node};
@@ -260,6 +260,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::RollBack(call, to) => {
             let scope = Scope::of(to.caller());
             dispatcher.answer(to, |leader| roll_back(leader, turn, call, Revisions::default(), scope))
+        }
+        AdminCall::CheckRollBack(call, to) => {
+            let scope = Scope::of(to.caller());
+            dispatcher.answer_query(to, |leader| check_roll_back(leader, call, scope))
         }
         AdminCall::RollBackIfUnchanged(call, to) => {
             let scope = Scope::of(to.caller());

@@ -3,12 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_commands::guarded::Revisions;
+use weir_commands::guarded::{CheckRollBack, Revisions};
 use weir_commands::scope::Scope;
 use weir_commands::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
 use weir_commands::turns::Turn;
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
+use weir_wire::AdminError;
 use weir_wire::types::Outcome;
 
 use super::uses::once_unused;
@@ -70,8 +71,24 @@ pub async fn roll_back(
         // A repeat finds none of them.
         let mut remaining = volumes.iter().filter(|&&id| state.volumes().get(id).is_some());
         remaining.try_for_each(|&id| state.check_unchanged(id, revisions))?;
-        scope.tenant().map_or(Ok(()), |tenant| state.check_quota_for_rollback(tenant, &call))?;
+        check_quota(state, &scope, &call)?;
         state.roll_back(&call)
     };
     once_unused(&leader, Some(&turn), &volumes, |state| state.check_unused(&volumes, ""), roll_back).await
+}
+
+pub async fn check_roll_back(leader: Rc<Leader>, call: CheckRollBack, scope: Scope) -> Outcome<()> {
+    let (volume, rollback) = (call.target.volume, call.rollback());
+    let check_uses =
+        |state: &ControllerState| state.check_unused_after_detach(volume, call.leaving.as_deref());
+    let check_rest = |state: &mut ControllerState| {
+        state.check_unchanged(volume, Revisions::default())?;
+        check_quota(state, &scope, &rollback)?;
+        state.check_roll_back(&rollback).map(drop)
+    };
+    once_unused(&leader, None, &[volume], check_uses, check_rest).await
+}
+
+fn check_quota(state: &ControllerState, scope: &Scope, call: &RollBack) -> Result<(), AdminError> {
+    scope.tenant().map_or(Ok(()), |tenant| state.check_quota_for_rollback(tenant, call))
 }

@@ -7,7 +7,7 @@ use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::uses::{Access, User};
-use weir_wire::types::writers::{Attachment, OpenClient};
+use weir_wire::types::writers::{Attachment, AttachmentId, OpenClient};
 use weir_wire::{AdminError, refusal};
 
 use crate::ownership::{Sessions, Volumes};
@@ -95,7 +95,7 @@ impl Sessions {
 }
 
 impl Volumes {
-    /// Fails if one of the volumes is attached or in use. The error ends with the `advice`.
+    /// Fails if one of the volumes is attached or in use, other than by an attachment that is `leaving`. The error ends with the `advice`.
     ///
     /// An absent client that could only read has nothing to lose but the volume's name, which is [held](crate::ownership::held_names).
     pub fn check_unused(
@@ -103,19 +103,25 @@ impl Volumes {
         now: Instant,
         sessions: &Sessions,
         ids: &[VolumeId],
+        leaving: Option<AttachmentId>,
         advice: &str,
     ) -> Result<(), AdminError> {
         let mut in_use = ids.iter().filter_map(|&id| {
             let record = &self.get(id)?.record;
             let counts = |it: &Use| match it.user.id.attachment {
+                Some(id) if Some(id) == leaving => false,
                 Some(id) if !record.writers.attachments.has(id) => {
                     it.session.is_some_and(|it| sessions.is_leased(now, it))
                 }
                 _ => it.session.is_some() || it.user.access != Access::ReadOnly,
             };
             let first = sessions.hindrances(now, id, counts).into_iter().next();
-            let attached =
-                record.writers.attachments.all().next().map(|it| format!("attached at {}", it.gateway));
+            let attached = record
+                .writers
+                .attachments
+                .all()
+                .find(|it| Some(it.id) != leaving)
+                .map(|it| format!("attached at {}", it.gateway));
             let remedy = first.as_ref().filter(|_| attached.is_none()).map(|it| it.remedy(&record.info.name));
             let used = first.as_ref().map(|it| format!("used by {}", it.in_words()));
             let how =

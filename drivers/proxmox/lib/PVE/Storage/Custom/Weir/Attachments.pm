@@ -19,8 +19,6 @@ use constant {
     MAX_CHOICES => 4,
     # An attachment keeps its paths for good, so it is worth waiting for a gateway that is starting again.
     GATEWAYS_WITHIN_SECONDS => 3,
-    # A host tries a gateway again every second, and one that has died is listed for a moment longer.
-    RECONNECTED_WITHIN_SECONDS => 4,
     PAUSE_SECONDS => 0.2,
 };
 
@@ -140,36 +138,20 @@ sub deactivate($self, $name) {
     $volume->settle(sub { is_needed($self, $volume) || end_own($self, $volume) });
 }
 
-# A gateway that has stopped in order, or has just started, knows nothing of the hosts that are waiting for it.
-my sub let_host_reconnect($self, $volume, $attachment) {
-    for (my $deadline; !$deadline || clock_gettime(CLOCK_MONOTONIC) < $deadline; sleep(PAUSE_SECONDS)) {
-        my %running = map { $_ => 1 } $self->{api}->call(GET => 'gateways')->{running}->@*;
-        my @away = grep { !$running{$_} } $attachment->{gateways}->@*;
-        die "'$volume->{name}' may be in use on $attachment->{key}, waiting for the gateway @away\n" if @away;
-        $deadline //= clock_gettime(CLOCK_MONOTONIC) + RECONNECTED_WITHIN_SECONDS;
-    }
-}
-
 # Ends one attachment that another node has left behind, or returns true if there is none. Only Weir can tell whether an
 # attachment is in use, since a guest may be waiting for a gateway that is silent.
 my sub has_no_others($self, $volume) {
     my ($other) = grep { ($_->{key} // '') ne $self->{node} } reverse($volume->{attachments}->@*) or return 1;
     my ($key) = ($other->{key} // '') =~ /^([\w.-]+)\z/a
         or die "'$volume->{name}' is in use: it was attached with `weir volume attach`\n";
-    let_host_reconnect($self, $volume, $other);
     $volume->change(DELETE => "/attachments/$key?if_unused=true");
     return 0;
 }
 
-# Fails if `change_detached` would, once this node's guest has stopped.
-sub prepare_change($self, $volume) {
+# Fails if a rollback would, once this node's guest has stopped.
+sub prepare_rollback($self, $volume, $snapshot) {
     $volume->settle(sub { has_no_others($self, $volume) });
-    my $heard = $self->{api}->call(GET => "volumes/$volume->{name}/clients");
-    die "'$volume->{name}' is in use by $_->{client}\n" for grep { !$_->{is_attached} } $heard->{clients}->@*;
-    # The end of an attachment gives up whoever waits for one of its gateways.
-    my %is_own = map { $_ => 1 } (own_of($self, $volume) // { gateways => [] })->{gateways}->@*;
-    die "'$volume->{name}' may be in use at the gateway $_, which does not answer\n"
-        for grep { !$is_own{$_} } $heard->{silent_gateways}->@*;
+    $volume->check_rollback($snapshot, $self->{node});
 }
 
 # Ends all attachments, and then makes a change that needs that. It fails if any node uses the volume.

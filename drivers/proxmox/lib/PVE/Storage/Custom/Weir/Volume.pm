@@ -68,6 +68,11 @@ sub grow($self, $bytes) {
     $self->settle(sub { $self->change(PUT => '/size', { size_bytes => 0 + $bytes }) });
 }
 
+# Fails as a rollback would now, if the attachment with the key `$leaving` were ended first.
+sub check_rollback($self, $snapshot, $leaving) {
+    once_unused($self, GET => "/rollback?snapshot=$snapshot&leaving=$leaving", undef);
+}
+
 sub take_snapshot($self, $name) {
     $self->settle(sub { $self->change(PUT => "/snapshots/$name") });
 }
