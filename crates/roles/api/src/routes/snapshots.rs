@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use weir_admin::snapshots::{self, Found};
 use weir_admin::{Client, RequestId};
+use weir_commands::snapshots::is_passing;
 use weir_wire::AdminError;
 
 use super::volumes::Volume;
@@ -38,6 +39,11 @@ pub struct Snapshot {
     clones: u64,
     /// Who has placed each hold, by its name: `operator`, which includes platforms, or `tenant`.
     holds: BTreeMap<String, String>,
+    /// Whether Weir has taken it only as a step of cloning its volume. Nobody needs it once that is over.
+    passing: bool,
+    /// Whether a schedule has taken it. It is null until the upgrade to 0.5.0 is finished.
+    #[schema(required)]
+    scheduled: Option<bool>,
 }
 
 impl From<snapshots::Snapshot> for Snapshot {
@@ -54,6 +60,8 @@ impl From<snapshots::Snapshot> for Snapshot {
             ..
         } = it;
         Self {
+            passing: is_passing(&name),
+            scheduled: it.scheduled,
             name,
             id: it.id.to_string(),
             export: it.export,

@@ -1,6 +1,7 @@
 //! The names in Weir of what Kubernetes makes. Each is also its identifier there, since a move to another cell keeps only names.
 
 use tonic::Status;
+use uuid::Uuid;
 use weir_core::is_plain_name;
 
 use crate::handover::hash_of;
@@ -13,8 +14,6 @@ const KEEPER: &str = ".csi-snapshot";
 pub const KEPT: &str = "kept";
 /// This begins the own name of a snapshot that shows whether a volume is blank.
 pub const PROBE: &str = "csi-probe-";
-/// The API clones a volume by way of a snapshot whose own name begins with this.
-const CLONING: &str = "cloning-";
 
 pub fn is_plain(name: &str) -> bool {
     is_plain_name(name, MAX_NAME_BYTES)
@@ -24,9 +23,12 @@ pub fn is_keeper(volume: &str) -> bool {
     volume.ends_with(KEEPER)
 }
 
-/// Whether a snapshot is only a step of some call, and nobody's to keep.
-pub fn is_passing(own_name: &str) -> bool {
-    own_name.starts_with(PROBE) || own_name.starts_with(CLONING)
+/// A probe is named after an attachment's UUID, whose version the usual tools do not make.
+pub fn is_probe(own_name: &str) -> bool {
+    let is_attachments = |text: &str| {
+        Uuid::parse_str(text).is_ok_and(|it| it.get_version_num() == 8 && it.to_string() == text)
+    };
+    own_name.strip_prefix(PROBE).is_some_and(is_attachments)
 }
 
 pub fn of_volume(name: &str) -> String {
@@ -50,5 +52,5 @@ pub fn volume(id: &str) -> Result<&str> {
 /// Returns the volume and the own name, or `None` if no snapshot can have that identifier.
 pub fn possible_snapshot(id: &str) -> Result<Option<(&str, &str)>> {
     let parts = required("snapshot's identifier", id)?.split_once('@');
-    Ok(parts.filter(|(volume, own)| is_plain(volume) && is_plain(own) && !is_passing(own)))
+    Ok(parts.filter(|(volume, own)| is_plain(volume) && is_plain(own)))
 }

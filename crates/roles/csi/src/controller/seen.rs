@@ -6,6 +6,7 @@ use serde_json::Value;
 use tonic::Status;
 
 use super::api::{Session, is};
+use super::names;
 use super::settings::Caps;
 use crate::handover::Target;
 use crate::server::Result;
@@ -60,6 +61,9 @@ pub struct Snapshot {
     pub created: u64,
     pub size_bytes: u64,
     pub stored_bytes: u64,
+    /// A server of 0.4.0 does not say.
+    #[serde(default)]
+    passing: bool,
 }
 
 #[derive(Deserialize)]
@@ -93,6 +97,11 @@ impl Volume {
 impl Snapshot {
     pub fn own_name(&self) -> &str {
         self.name.split_once('@').map_or("", |(_, own)| own)
+    }
+
+    /// Whether it is only a step of some call, and nobody's to keep.
+    pub fn is_a_step(&self) -> bool {
+        self.passing || names::is_probe(self.own_name())
     }
 
     pub async fn delete(&self, weir: &mut Session<'_>) -> Result<()> {

@@ -11,7 +11,7 @@ use super::api::{Session, if_any};
 use super::names::{self, KEPT};
 use super::seen::{Page, Snapshot, Volume};
 use super::settings::NOT_OURS;
-use super::volumes::look_to_delete;
+use super::volumes::delete_with_own_snapshots;
 use crate::server::{Result, required};
 use crate::spec::{self, NewSnapshot, SnapshotEntry, SnapshotPage, SnapshotQuery, Timestamp};
 
@@ -35,9 +35,7 @@ pub async fn delete(mut weir: Session<'_>, id: &str) -> Result<()> {
     match names::possible_snapshot(id)? {
         None => {}
         Some((keeper, KEPT)) if names::is_keeper(keeper) => {
-            if let Some(keeper) = look_to_delete(&mut weir, keeper).await? {
-                if_any(weir.delete(&format!("{}&with_snapshots=true", keeper.unchanged(""))).await)?;
-            }
+            delete_with_own_snapshots(&mut weir, keeper, Some(KEPT)).await?;
         }
         Some((volume, own_name)) => {
             if let Some(snapshot) = if_any(weir.snapshot(volume, own_name).await)? {
@@ -61,7 +59,7 @@ pub async fn list(mut weir: Session<'_>, query: &SnapshotQuery) -> Result<Snapsh
     let (mut listed, mut last) = (SnapshotPage::default(), String::new());
     loop {
         let Page { items, next } = page(&mut weir, &query.snapshot_id, after).await?;
-        for snapshot in items.iter().filter(|it| !names::is_passing(it.own_name())) {
+        for snapshot in items.iter().filter(|it| !it.is_a_step()) {
             let Some(source) = source_of(&mut weir, snapshot).await? else { continue };
             if !["", &*source].contains(&&*query.source_volume_id) {
                 continue;

@@ -104,21 +104,32 @@ pub async fn create(mut weir: Session<'_>, new: &NewVolume) -> Result<spec::Volu
     Ok(spec::Volume { capacity_bytes: volume.size_bytes as i64, volume_id: name, content_source })
 }
 
-/// Weir refuses this while the volume is attached, or has snapshots that an operator or a schedule has taken.
 pub async fn delete(mut weir: Session<'_>, id: &str) -> Result<()> {
     let Some(name) = names::possible_volume(id)? else { return Ok(()) };
-    let Some(volume) = look_to_delete(&mut weir, name).await? else { return Ok(()) };
-    if volume.snapshots > 0 && volume.attachments.is_empty() {
-        let page = if_any(weir.get::<Page<Snapshot>>(&format!("snapshots?volume={name}&limit=1000")).await)?;
-        for passing in page.iter().flat_map(|it| &it.items).filter(|it| names::is_passing(it.own_name())) {
-            passing.delete(&mut weir).await?;
-        }
+    delete_with_own_snapshots(&mut weir, name, None).await
+}
+
+/// The driver's own are the one that it has `kept` there, and the steps of calls. If there is any other, nothing is deleted.
+pub async fn delete_with_own_snapshots(weir: &mut Session<'_>, name: &str, kept: Option<&str>) -> Result<()> {
+    let Some(volume) = look_to_delete(weir, name).await? else { return Ok(()) };
+    // Weir says this only of a volume that is unused.
+    let refusal = match weir.delete(&volume.unchanged("")).await {
+        Err(why) if is(&why, &["volume_has_snapshots"]) => why,
+        outcome => return if_any(outcome).map(drop),
+    };
+    let page = if_any(weir.get::<Page<Snapshot>>(&format!("snapshots?volume={name}&limit=1000")).await)?;
+    let snapshots = page.map_or_else(Vec::new, |it| it.items);
+    if !snapshots.iter().all(|it| it.is_a_step() || Some(it.own_name()) == kept) {
+        return Err(refusal);
+    }
+    for snapshot in snapshots {
+        if_any(snapshot.delete(weir).await)?;
     }
     if_any(weir.delete(&volume.unchanged("")).await).map(drop)
 }
 
 /// If there is no such volume, none that has been asked for will appear later.
-pub async fn look_to_delete(weir: &mut Session<'_>, name: &str) -> Result<Option<Volume>> {
+async fn look_to_delete(weir: &mut Session<'_>, name: &str) -> Result<Option<Volume>> {
     if let Some(volume) = if_any(weir.volume(name).await)? {
         return Ok(Some(volume));
     }

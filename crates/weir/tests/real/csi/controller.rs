@@ -303,3 +303,28 @@ fn a_server_of_the_api_whose_key_has_been_revoked_is_no_longer_believed() {
     });
     with_spare.delete("data").unwrap();
 }
+
+#[test]
+fn only_the_driver_s_own_snapshots_go_with_a_volume_or_a_snapshot() {
+    let cluster = start();
+    let plugin = Controller::start(&cluster, ["a0", "a1"]);
+    plugin.create(&new("data", 16, &files(""))).unwrap();
+    let kept = plugin.snapshot("data", "monday").unwrap().snapshot_id;
+    let probe = format!("data@csi-probe-{}", plugin.attach("data", "k1", &files("")).unwrap()["uuid"]);
+    plugin.detach("data", "k1").unwrap();
+    cluster.run(&format!("snapshot create {probe}"));
+    cluster.run(&format!("snapshot create data@cloning-{0:016x}-{0:016x}", 7));
+
+    for anothers in ["data@cloning-base", "data@csi-probe-base", &kept.replace("@kept", "@audit")] {
+        cluster.run(&format!("snapshot create {anothers}"));
+        let before = names(&cluster, "snapshot list");
+        let outcome =
+            if anothers.starts_with("data@") { plugin.delete("data") } else { plugin.delete_snapshot(&kept) };
+        is_refused(outcome, Code::FailedPrecondition, "snapshots");
+        assert_eq!(names(&cluster, "snapshot list"), before);
+        plugin.delete_snapshot(anothers).unwrap();
+    }
+    plugin.delete("data").unwrap();
+    plugin.delete_snapshot(&kept).unwrap();
+    assert_eq!(names(&cluster, "volume list"), [""; 0]);
+}
