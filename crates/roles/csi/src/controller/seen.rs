@@ -33,7 +33,7 @@ pub struct Volume {
     pub snapshots: u64,
     pub hydrating: bool,
     pub attachments: Vec<Attachment>,
-    pub attachments_revision: u64,
+    attachments_revision: u64,
     settings_revision: u64,
 }
 
@@ -75,6 +75,15 @@ pub struct Page<T> {
 impl Volume {
     pub fn attachment(&self, key: &str) -> Option<&Attachment> {
         self.attachments.iter().find(|it| it.key.as_deref() == Some(key))
+    }
+
+    /// A creation takes several requests, and its last raises this revision. So does any attach.
+    pub fn is_finished(&self) -> bool {
+        self.attachments_revision > 0
+    }
+
+    pub async fn finish(&self, weir: &mut Session<'_>) -> Result<()> {
+        weir.delete(&self.unchanged(&format!("/attachments/{NOBODY}"))).await
     }
 
     /// Returns a path below the volume that leads to no other volume of its name.

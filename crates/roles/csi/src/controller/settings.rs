@@ -96,7 +96,6 @@ impl Settings {
 
     /// Whether a volume that is there already has these settings, or can be one whose creation was interrupted.
     pub fn may_be_those_of(&self, volume: &Volume) -> bool {
-        self.next_change(volume).is_none()
-            || volume.attachments_revision == 0 && volume.caps == Caps::default()
+        self.next_change(volume).is_none() || !volume.is_finished() && volume.caps == Caps::default()
     }
 }

@@ -66,7 +66,11 @@ pub async fn create(mut weir: Session<'_>, new: &NewVolume) -> Result<spec::Volu
 
     let old = if_any(weir.volume(&name).await)?;
     let floor = match (&old, source.map(|it| it.split_once('@').ok_or(it))) {
-        (Some(old), _) if old.size_bytes > bounds.most || !settings.may_be_those_of(old) => {
+        (Some(old), _)
+            if old.size_bytes > bounds.most
+                || old.is_finished() && old.size_bytes < bounds.least
+                || !settings.may_be_those_of(old) =>
+        {
             return Err(Status::already_exists(format!(
                 "'{name}' exists, with another size or other settings"
             )));
@@ -99,6 +103,9 @@ pub async fn create(mut weir: Session<'_>, new: &NewVolume) -> Result<spec::Volu
             }
             return Err(why);
         }
+    }
+    if !volume.is_finished() {
+        volume.finish(&mut weir).await?;
     }
     let content_source = new.volume_content_source.clone();
     Ok(spec::Volume { capacity_bytes: volume.size_bytes as i64, volume_id: name, content_source })

@@ -328,3 +328,20 @@ fn only_the_driver_s_own_snapshots_go_with_a_volume_or_a_snapshot() {
     plugin.delete_snapshot(&kept).unwrap();
     assert_eq!(names(&cluster, "volume list"), [""; 0]);
 }
+
+#[test]
+fn a_volume_that_has_been_made_is_not_changed_by_another_call_with_its_name() {
+    let cluster = start();
+    let (plugin, ext4) = (Controller::start(&cluster, ["a0", "a1"]), files("ext4"));
+    let (plain, clone) = (new("plain", 64, &ext4), from("plain", new("clone", 64, &ext4)));
+    let make_both = || [&plain, &clone].map(|it| plugin.create(it).unwrap());
+    let made = make_both();
+    for other in [
+        of_class("opsPerSecond=10", plain.clone()),
+        of_class("copies=2", clone.clone()),
+        from("plain", new("clone", 128, &ext4)),
+    ] {
+        is_refused(plugin.create(&other), Code::AlreadyExists, "exists");
+    }
+    assert_eq!(make_both(), made);
+}
