@@ -26,7 +26,13 @@ from weir_cinder.driver import WeirDriver  # noqa: E402
 GIB = 1 << 30
 CLUSTER = Path(os.environ["WEIR_CLUSTER"])
 CREDENTIALS = CLUSTER / "tls/cinder"
-PROCESSES = {process["name"]: process for process in json.loads((CLUSTER / "processes.json").read_text())}
+
+
+def _read_processes() -> dict[str, Json]:
+    return {process["name"]: process for process in json.loads((CLUSTER / "processes.json").read_text())}
+
+
+PROCESSES = _read_processes()
 BACK_END = {"host": "node@weir#pool"}
 stand_ins.TYPES |= {
     "plain": ({}, None),
@@ -43,6 +49,11 @@ stand_ins.TYPES |= {
 def weir(*words: str) -> Any:
     done = subprocess.run([os.environ["WEIR"], "--json", *words], check=True, capture_output=True)
     return json.loads(done.stdout)
+
+
+def restart(name: str) -> None:
+    weir("restart", name)
+    PROCESSES.update(_read_processes())
 
 
 def qemu_io(export: str, *arguments: str) -> list[str]:

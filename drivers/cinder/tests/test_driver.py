@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import unittest
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from stand_ins import InvalidConnectorException, VolumeBackendAPIException, VolumeIsBusy
@@ -20,6 +21,7 @@ from support import (
     can,
     new_volume,
     qemu_io,
+    restart,
     start_driver,
     weir,
 )
@@ -77,6 +79,19 @@ class DriverTest(DriverCase):
             with back.open("rb") as file:
                 self.assertTrue(file.read(8 << 20) == image.read_bytes())
             self.assertEqual(back.stat().st_size, GIB)
+
+    def test_an_upload_whose_connection_has_broken_leaves_the_volume_unused(self) -> None:
+        volume = self.create()
+        self.assertTrue(can(volume.name, "write -P 7 0 32M"))
+        weir("volume", "cap", volume.name, "--bandwidth", "64KiB")
+        with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
+            upload = pool.submit(self.driver.copy_volume_to_image, None, volume, None, {"id": f"{folder}/out"})
+            while not upload.done() and not weir("volume", "clients", volume.name)["clients"]:
+                pass
+            restart("g0")
+            weir("volume", "cap", volume.name, "--bandwidth", "1GiB")
+            upload.result()
+        self.driver.delete_volume(volume)
 
     @unittest.expectedFailure
     def test_nova_is_told_that_blocks_have_4_kib(self) -> None:

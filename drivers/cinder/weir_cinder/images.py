@@ -26,7 +26,8 @@ class Images:
         self._convert("-n", "-W", "-f", "raw", str(raw_file.absolute()), "--target-image-opts", self._opened(export))
 
     def read(self, export: str, raw_file: Path) -> None:
-        self._convert("--image-opts", self._opened(export), "-O", "raw", str(raw_file.absolute()))
+        """A connection that could write would keep the volume in use if it broke, even after another had taken over."""
+        self._convert("--image-opts", self._opened(f"{export}?read-only"), "-O", "raw", str(raw_file.absolute()))
 
     def _opened(self, export: str) -> str:
         """With `driver=nbd` alone, nothing that a tenant has written is taken for the header of a format."""

@@ -19,6 +19,8 @@ use crate::{AdminError, refusal};
 
 /// An NBD client puts this after an export's name to have its reads wait behind all others, and promote nothing to flash.
 pub const IN_BACKGROUND: &str = "?background";
+/// With this instead, it can only read. So if it goes without a goodbye, it does not keep the volume in use.
+pub const READ_ONLY: &str = "?read-only";
 
 /// Identifies an attachment. It is drawn at random, so that none is used twice, even by a store that was restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use std::rc::{Rc, Weak};
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
 use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
-use weir_wire::types::writers::IN_BACKGROUND;
+use weir_wire::types::writers::{IN_BACKGROUND, READ_ONLY};
 
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening, session};
@@ -53,7 +53,7 @@ struct Visit {
 }
 
 fn without_class(export: &str) -> &str {
-    export.strip_suffix(IN_BACKGROUND).unwrap_or(export)
+    export.strip_suffix(IN_BACKGROUND).or(export.strip_suffix(READ_ONLY)).unwrap_or(export)
 }
 
 impl Catalog for Visit {
@@ -68,6 +68,7 @@ impl Catalog for Visit {
     async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Export, ExportInfo), Unavailable> {
         let mut export = exports::open(&self.front, client, without_class(name)).await?;
         export.is_background = name.ends_with(IN_BACKGROUND);
+        export.is_read_only |= name.ends_with(READ_ONLY);
         export.check_host_is_at(self.origin)?;
         let info = ExportInfo {
             size_bytes: export.info.size_bytes,
