@@ -50,7 +50,7 @@ impl Kind {
         })
     }
 
-    fn header_bytes(self) -> usize {
+    pub(crate) fn header_bytes(self) -> usize {
         match self {
             Self::HostGreeting | Self::ControllerGreeting => 128,
             Self::Command => COMMON_BYTES + COMMAND_BYTES,

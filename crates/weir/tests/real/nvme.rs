@@ -124,3 +124,23 @@ fn a_growth_returns_only_once_a_silent_gateway_with_a_client_has_lost_its_lease(
     // This is refused while any gateway that has a lease is silent.
     cluster.run("volume delete other --yes");
 }
+
+/// Linux connects no other disk until it has the answer.
+#[test]
+#[should_panic(expected = "the Connect has had no answer")]
+fn a_connect_is_answered_while_its_cell_is_down() {
+    use weir_nvme::host::{Controller, HostError, Options};
+    let cluster = Cluster::start(&spec("nvme = true", &[256; 4]));
+    cluster.run("volume create disk --size 16MiB");
+    let target = &cluster.json("volume attach disk --gateway g0")["nvme"];
+    let (portal, nqn) = (target["portals"][0].as_str().unwrap(), target["nqn"].as_str().unwrap());
+    cluster.kill(&["c0"]);
+    let is_answered = crate::security::on_host(async |host| {
+        let connect = Controller::connect(host, portal, nqn, Options::default());
+        matches!(
+            host.timeout(std::time::Duration::from_secs(15), connect).await,
+            Ok(Err(HostError::Failed(_)))
+        )
+    });
+    assert!(is_answered, "the Connect has had no answer");
+}

@@ -4,6 +4,7 @@
 //! A command is sent when its method is called, whether or not the result is awaited. The caller bounds how many are
 //! outstanding, and for how long. Offsets and lengths are whole sectors.
 
+pub mod knock;
 mod queue;
 
 use std::cell::{Cell, RefCell};

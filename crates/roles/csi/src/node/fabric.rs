@@ -3,7 +3,7 @@
 //! The kernel gives a disk's name to the next disk. So no name is kept, and a disk is always found by its attachment's UUID.
 
 use std::fs::{self, OpenOptions};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tonic::Status;
-use weir_nvme::{Kind, SECTOR_BYTES};
+use weir_nvme::SECTOR_BYTES;
+use weir_nvme::host::knock::{greet, knock};
 
 use super::programs::{Doing, run};
 use crate::handover::{NodeId, Target};
@@ -21,7 +22,8 @@ use crate::server::Result;
 const FABRICS: &str = "/dev/nvme-fabrics";
 const LOG_IS_RESTRICTED: &str = "/proc/sys/kernel/dmesg_restrict";
 const GREETED_WITHIN: Duration = Duration::from_secs(2);
-const GREETING_BYTES: u8 = 128;
+/// This outlasts a change of leader.
+const CELL_ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 const WAIT_FOR: Duration = Duration::from_secs(30);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
@@ -135,7 +137,7 @@ fn add_path(node: &NodeId, target: &Target, portal: &str) -> io::Result<()> {
             node.host_nqn(),
             node.host_id()
         );
-        outcome = greet(at).and_then(|()| {
+        outcome = see_that_it_answers(at, target).and_then(|()| {
             let connected = OpenOptions::new().write(true).open(FABRICS)?.write_all(options.as_bytes());
             connected.map_err(|why| io::Error::other(format!("{why}, and the gateway's log may say why")))
         });
@@ -146,17 +148,17 @@ fn add_path(node: &NodeId, target: &Target, portal: &str) -> io::Result<()> {
     outcome
 }
 
-/// Sees that a gateway answers. The kernel would wait for a minute for one that does not, and connect no other disk meanwhile.
-fn greet(gateway: &SocketAddr) -> io::Result<()> {
+/// Sees that a gateway and the disk's cell answer. The kernel would wait for them for a minute, and connect no other disk meanwhile.
+fn see_that_it_answers(gateway: &SocketAddr, target: &Target) -> io::Result<()> {
+    let explain = |why: io::Error, silence: &str| match why.kind() {
+        io::ErrorKind::WouldBlock => io::Error::other(silence),
+        _ => io::Error::other("the gateway hangs up: is this node in a network of its --nvme-from?"),
+    };
     let mut stream = TcpStream::connect_timeout(gateway, GREETED_WITHIN)?;
     stream.set_read_timeout(Some(GREETED_WITHIN))?;
-    let mut greeting = [0; GREETING_BYTES as usize];
-    greeting[..5].copy_from_slice(&[Kind::HostGreeting as u8, 0, GREETING_BYTES, 0, GREETING_BYTES]);
-    stream.write_all(&greeting)?;
-    stream.read_exact(&mut greeting).map_err(|why| match why.kind() {
-        io::ErrorKind::WouldBlock => io::Error::other("the gateway does not answer"),
-        _ => io::Error::other("the gateway hangs up: is this node in a network of its --nvme-from?"),
-    })
+    greet(&mut stream).map_err(|why| explain(why, "the gateway does not answer"))?;
+    stream.set_read_timeout(Some(CELL_ANSWERS_WITHIN))?;
+    knock(&mut stream, &target.nqn).map_err(|why| explain(why, "the disk's cell does not answer"))
 }
 
 /// Requests that are still waiting then fail.

@@ -290,3 +290,22 @@ fn a_block_device_is_shared_grown_and_kept_from_readers_and_a_fenced_node_can_st
     fresh.publish("a", false).unwrap();
     guest.run("check /pods/a saved; [ ! -e /pods/a/late ]");
 }
+
+#[test]
+fn the_kernel_is_not_asked_to_connect_a_disk_whose_cell_is_down() {
+    let settings = "tls = true\napi_servers = 2\ngateways = 2\nnvme = true\ncells = 2";
+    let cluster = super::with_credentials(Cluster::start(&crate::support::spec(settings, &[256; 8])));
+    let (controller, raw) = (Controller::start(&cluster, ["a0", "a1"]), block(Mode::SingleNodeWriter));
+    let (mut guest, node) = boot(&cluster);
+    let [well, away] = [0, 1].map(|cell| {
+        cluster.run(&format!("volume create in-{cell} --size 16MiB --cell {cell}"));
+        Disk::attach(&controller, &node, &format!("in-{cell}"), &raw)
+    });
+    cluster.kill(&["c1"]);
+    // The kernel would hold its one lock for new connections, and the error would be its own.
+    is_refused(away.try_to_stage(), Code::Unavailable, "cell does not answer");
+    well.start("a");
+    guest.run("refuses 'dmesg | grep -i \"nvme.*\\(timeout\\|failed to connect\\)\"'");
+    cluster.ensure_running();
+    away.start("b");
+}

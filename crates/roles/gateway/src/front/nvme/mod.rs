@@ -149,7 +149,10 @@ impl Nvme {
         let replies = Replies::new(dialect);
         connect.refuse(&replies, refusal.status());
         let why = format!("NVMe host {:?}: {refusal}", connect.host);
-        self.doorway.note_failure(Some(origin), &io::Error::new(io::ErrorKind::PermissionDenied, why));
+        // A host that only knocks expects its refusal.
+        if connect.password != Some(weir_core::NvmePassword::HIDDEN) {
+            self.doorway.note_failure(Some(origin), &io::Error::new(io::ErrorKind::PermissionDenied, why));
+        }
         self.front.within_handshake(stream.origin(), replies.flush(&*stream)).await;
     }
 
