@@ -208,6 +208,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
+- [`weir assign` misread typed lists](bugs/assign-misreads-typed-lists.md)
 - [A forced attach fenced nobody, and an attach landed after its detach](bugs/attach-by-key.md)
 - [After a failover, an attachment was made without NVMe](bugs/attachment-without-nvme.md)
 - [A schedule deleted the backup that another cell was restoring](bugs/backup-deleted-under-a-restore.md)
@@ -238,6 +239,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A rebuild from a snapshot kept bytes that were written later](bugs/cinder-rebuild-keeps-bytes.md)
 - [Retypes in Cinder let a second guest take the disk, failed, or erased a burst](bugs/cinder-retypes.md)
 - [The Cinder driver believed an API server whose key was revoked](bugs/cinder-revoked-server.md)
+- [Cinder's upload left a volume that could not be deleted](bugs/cinder-upload-keeps-its-volume.md)
 - [A short pause of the controller disconnected a shared volume's only client (P50)](bugs/claim-granted-twice.md)
 - [On a full cell the cleaner could open empty extents for ever](bugs/cleaner-goes-in-circles.md)
 - [After a loss, trims of striped data filled the nodes (P20, P22)](bugs/cleaning-grows-stripes.md)
@@ -254,6 +256,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Status stated more credit than could be written (P110)](bugs/credit-overstated.md)
 - [Writes on credit took twice their size of the free space](bugs/credit-strands-space.md)
 - [A gateway did not use the credit that status showed](bugs/credit-under-pressure.md)
+- [CreateVolume changed a volume that it should have refused](bugs/csi-changes-an-existing-volume.md)
 - [What waited for one cell held up the others (P52)](bugs/dead-cell-holds-room.md)
 - [A dead gateway kept a detached volume in use](bugs/dead-gateway-holds-a-detached-volume.md)
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
@@ -269,6 +272,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Two disks of one backup were in a state that never was (F9)](bugs/disks-of-one-backup-disagreed.md)
 - [Doubts after a restore were wrong while releases were mixed](bugs/doubt-among-mixed-releases.md)
 - [A leader of 0.2.0 undeleted a doubted volume](bugs/doubted-volume-in-the-trash.md)
+- [A cell that was down stopped a node's disks in other cells](bugs/down-cell-stops-other-disks.md)
 - [After a restore, a drain never ended (M14, P22)](bugs/drain-after-restore.md)
 - [A drain said to erase a node that had data](bugs/drain-believes-an-old-store.md)
 - [A drain counted nodes in doubt as room](bugs/drain-counts-doubted.md)
@@ -277,6 +281,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node whose only flash had been drained vouched for nothing after a restart](bugs/drained-flash-vouches-for-nothing.md)
 - [A drain said that a node could be erased while it was still a recorder](bugs/drained-node-still-records.md)
 - [Two drains that never ended](bugs/drains-that-never-end.md)
+- [The drivers deleted snapshots that were not theirs](bugs/drivers-delete-others-snapshots.md)
 - [A clone listed blocks as changed that nobody had written](bugs/dropped-span-with-births.md)
 - [An NBD client of another machine outlasted the binding of an NVMe host](bugs/early-nbd-client.md)
 - [A trim got ENOSPC while nodes came and went](bugs/early-refusal.md)
@@ -422,6 +427,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After one loss, pieces found no room although the headroom held (R1)](bugs/piecemeal-plans.md)
 - [A change behind a late request landed](bugs/pipelined-late-request.md)
 - [A policy was confirmed while a snapshot still lacked it](bugs/policy-wait-skipped-snapshots.md)
+- [A pod could read and write every disk of its node](bugs/pods-open-their-nodes-disks.md)
 - [Any local user could read tenants' data (S6)](bugs/private-files.md)
 - [Commands took room that had been promised](bugs/promised-room-was-taken.md)
 - [The Proxmox plugin's late requests took a guest's disk or a new snapshot (P96, P97)](bugs/proxmox-late-requests.md)
@@ -429,6 +435,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A path that was down at a Proxmox activation was never added](bugs/proxmox-missing-path.md)
 - [Parallel clones of one Proxmox template failed (P96)](bugs/proxmox-parallel-clones.md)
 - [A Proxmox disk's path led to another guest's disk (P96, P97)](bugs/proxmox-path.md)
+- [Proxmox rolled back half a VM](bugs/proxmox-rolls-back-half-a-vm.md)
 - [A stop of an API server killed Proxmox's tasks (P79, P96)](bugs/proxmox-signals.md)
 - [A purged volume's schedule kept its target (J30)](bugs/purged-volume-kept-its-target.md)
 - [A node whose journal was late overwrote pieces that only the journal knew](bugs/put-without-journal.md)
