@@ -5,6 +5,7 @@
 
 use weir_commands::copies::AskToRead;
 use weir_commands::guarded::CheckRollBack;
+use weir_commands::holds::ChangeHold;
 use weir_commands::moves::ListMoves;
 use weir_commands::names::{CheckNameIsUnused, ReleaseNames};
 use weir_commands::recovery::{BeginCell, GoOn};
@@ -28,6 +29,7 @@ const EARLY: &[u16] = &[
     BeginCell::METHOD,
     BindHost::METHOD,
     CannotRejoin::METHOD,
+    ChangeHold::METHOD,
     CheckNameIsUnused::METHOD,
     CheckRollBack::METHOD,
     ClaimShipments::METHOD,
