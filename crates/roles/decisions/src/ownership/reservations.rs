@@ -7,7 +7,7 @@
 //! What is unused is kept as copies. A trim of stripes frees less than that, so their blocks are written again as striped
 //! blocks are overwritten: with the help of the encoder. Whatever would take the stripe away must ask for the difference.
 
-use weir_commands::volumes::Compression;
+use weir_commands::volumes::{ClosedFor, Compression};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::types::VolumeInfo;
 
@@ -33,8 +33,20 @@ impl Volume {
     }
 
     fn lacking_raw_bytes_with(&self, copies: u8, bytes: u64) -> u64 {
+        // The last snapshot of a volume that moves stands for the volume, and gives its extents back when the move ends.
+        let lent_slots =
+            if self.is_moving() { self.record.holding.parent_bytes / BLOCK_BYTES as u64 } else { 0 };
+        self.lacking_raw_bytes_beside(copies, bytes).saturating_sub(as_copies(copies, lent_slots))
+    }
+
+    /// Returns the same, if only the extents that it keeps count as used.
+    fn lacking_raw_bytes_beside(&self, copies: u8, bytes: u64) -> u64 {
         let used_bytes = as_copies(copies, self.live_slots()).max(self.live_raw_bytes());
         as_copies(copies, slots_for(bytes)).saturating_sub(used_bytes)
+    }
+
+    fn is_moving(&self) -> bool {
+        self.record.is_closed_for(ClosedFor::Leaving) || self.record.is_closed_for(ClosedFor::Arriving)
     }
 
     pub fn unused_reserved_bytes(&self) -> u64 {
@@ -43,7 +55,11 @@ impl Volume {
 
     /// Returns how many more raw bytes that will be after a snapshot.
     pub fn raw_bytes_to_renew_reservation(&self) -> u64 {
-        as_copies(self.copies(), slots_for(self.reserved_bytes())) - self.unused_reserved_bytes()
+        let afterwards = match self.is_moving() {
+            true => self.lacking_raw_bytes_beside(self.copies(), self.reserved_bytes()),
+            false => as_copies(self.copies(), slots_for(self.reserved_bytes())),
+        };
+        afterwards - self.unused_reserved_bytes()
     }
 
     /// Returns how many more raw bytes its reservation and its flattening will need with so many `copies`.
