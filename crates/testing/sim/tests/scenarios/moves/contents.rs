@@ -248,7 +248,7 @@ fn status_proposes_a_move_out_of_a_full_cell_and_a_full_one_takes_none() {
         }
     };
     site.cluster.wait("a full cell", hogging);
-    assert!(warns());
+    assert!(warns(), "{:?}", (status(), describe(&site, "idle")));
     assert_eq!(
         site.cluster.wait("a move", site.try_move("large", FIRST)).unwrap_err().code,
         ErrorCode::NoSpace

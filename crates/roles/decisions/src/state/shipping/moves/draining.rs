@@ -36,6 +36,16 @@ impl ControllerState {
         if is_draining { Err(why()) } else { Ok(()) }
     }
 
+    /// The record's own figure is from its last checkpoint, which may have been before its last writes.
+    fn bytes_in(&self, record: &VolumeRecord) -> u64 {
+        let volume = &self.volumes[record.info.id];
+        let sealed_slots = volume.live_slots().saturating_sub(volume.kept.open_slots);
+        record
+            .stored_bytes
+            .max(weir_core::slot::BLOCK_BYTES as u64 * sealed_slots)
+            .min(record.info.size_bytes)
+    }
+
     fn candidate(&self, record: &VolumeRecord) -> Candidate {
         let kept = self
             .renamed_with(record.info.id)
@@ -45,7 +55,7 @@ impl ControllerState {
             volume: record.lasting_id(),
             name: record.info.name.clone(),
             size_bytes: record.info.size_bytes,
-            stored_bytes: kept.sum::<u64>().max(record.stored_bytes),
+            stored_bytes: kept.sum::<u64>().max(self.bytes_in(record)),
             copies: record.info.policy.copies(),
         }
     }
@@ -92,11 +102,11 @@ impl ControllerState {
             |it: &&VolumeRecord| it.closed.get().is_none() && it.writers.attachments.all().next().is_none();
         let wants_relief = is_filling && self.cx.config.has_directory && !self.cell.is_draining();
         let mut free = Vec::from_iter(self.to_be_drained().take_while(|_| wants_relief).filter(is_free));
-        free.sort_by_key(|it| std::cmp::Reverse(it.stored_bytes));
+        free.sort_by_key(|it| std::cmp::Reverse(self.bytes_in(it)));
         let largest = free
             .into_iter()
             .take(16)
-            .find(|it| it.stored_bytes > 0 && self.check_can_leave(it.info.id).is_ok());
+            .find(|it| self.bytes_in(it) > 0 && self.check_can_leave(it.info.id).is_ok());
         MovesReport {
             leaving: self.shipping.moves.count(true) as u64,
             draining_cells: self.cell.is_draining().into(),
