@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_core::compat::Gate;
-use weir_core::{ExtentId, ExtentNumber, Piece, VolumeId};
+use weir_core::{ExtentId, Piece, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Notification;
 use weir_wire::types::Extent;
@@ -171,12 +171,6 @@ impl Surveys {
             let answer = self.by_version.get(&version).and_then(Inquiry::current_answer);
             answer.is_some_and(|(answer, _)| !answer.needed.contains(&id.number))
         })
-    }
-
-    /// Whether the version has been asked what it loses with the pieces of that extent that are gone for good.
-    pub fn has_asked_about_pieces(&self, version: VolumeId, extent: ExtentNumber) -> bool {
-        let mut harms = self.by_version.get(&version).into_iter().flat_map(|it| &it.harms);
-        harms.any(|it| it.extent == extent && !it.pieces.is_empty())
     }
 
     /// Returns `None` until the version has answered about all that these extents lack. One that gives no answer in

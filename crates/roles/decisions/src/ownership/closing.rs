@@ -9,6 +9,7 @@ use weir_wire::types::writers::{AttachmentId, OpenClient};
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
+use crate::records::MAX_NUMBER;
 use crate::records::{Closed, SessionsOfFormerHosts};
 
 impl Volumes {
@@ -27,6 +28,20 @@ impl Volumes {
     pub fn set_former_ids(&mut self, cx: &mut Context, id: VolumeId, ids: Added<11, Vec<VolumeId>>) {
         self.volume_mut(id).record.former_ids = ids;
         self.save_volume(cx, id);
+    }
+
+    /// Puts both of a volume's revisions above those that it had in another cell.
+    pub fn go_on_from_revisions(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: VolumeId,
+        settings: u64,
+        attachments: u64,
+    ) {
+        let revision = &mut self.volume_mut(id).record.writers.attachments.revision;
+        *revision = attachments.min(MAX_NUMBER).max(*revision) + 1;
+        self.revise(cx, sessions, id, |it| it.revision = settings.min(MAX_NUMBER).max(it.revision));
     }
 
     pub fn set_cloned_from(&mut self, cx: &mut Context, id: VolumeId, source: Added<12, CloneSource>) {

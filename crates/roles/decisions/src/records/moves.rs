@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use weir_commands::checks::{check_names, check_tenant};
+use weir_commands::checks::{check_names, check_size, check_tenant};
 use weir_commands::copies::Original;
-use weir_commands::holds::{Holds, SnapshotIdentity};
+use weir_commands::holds::{HoldOwner, Holds, SnapshotIdentity};
 use weir_commands::moves::Stage;
 use weir_commands::schedules::Plan;
 use weir_commands::settings::CloneSource;
@@ -77,10 +77,14 @@ impl Manifest {
         check_tenant(self.info.tenant.as_deref())?;
         let own_names = BTreeSet::from_iter(self.snapshots.iter().map(|it| &it.own_name));
         own_names.iter().try_for_each(|own| parse_snapshot_name(&format!("{name}@{own}")).map(drop))?;
+        self.snapshots.iter().try_for_each(|it| check_size(it.original.size_bytes))?;
         let plans = self.schedules.values().map(|it| it.plan);
         plans.chain(self.backup_schedules.iter().map(|it| it.plan)).try_for_each(Plan::check)?;
+        let mut owners = self.snapshots.iter().flat_map(|it| it.holds.0.values());
+        let are_sound =
+            own_names.len() == self.snapshots.len() && !owners.any(|it| matches!(it, HoldOwner::Shipment(_)));
         match self.snapshots.last() {
-            Some(last) if last.holds.0.is_empty() && own_names.len() == self.snapshots.len() => Ok(()),
+            Some(last) if last.holds.0.is_empty() && are_sound => Ok(()),
             _ => Err(refusal!(InvalidRequest, "the description of volume '{name}' has the wrong snapshots")),
         }
     }

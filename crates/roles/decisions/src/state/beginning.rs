@@ -153,6 +153,7 @@ impl ControllerState {
         self.measure_members();
         self.space.note_fault(self.cx.now);
         self.review_validation();
+        self.end_broken_jobs();
         self.dispatch();
     }
 }

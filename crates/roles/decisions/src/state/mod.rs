@@ -318,6 +318,7 @@ impl ControllerState {
         self.hide_new_ids();
         self.space.save_piece_ids(&mut self.cx);
         let effects = self.cx.take_effects();
+        self.assert_jobs_are_sound(&effects.changes);
         self.count_unsaved(&effects.changes);
         effects
     }

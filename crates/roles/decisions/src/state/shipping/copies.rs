@@ -10,10 +10,10 @@ use weir_commands::copies::{CopyWork, Original};
 use weir_commands::shipments::{ClaimShipments, ShipmentId};
 use weir_commands::snapshots::parse_snapshot_name;
 use weir_core::VolumeId;
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, ErrorClass, refusal};
 
 use super::leases::BETWEEN_TRIES;
-use super::soundness::Wholeness;
+use super::soundness::{ROOM_FOUND_WITHIN, Wholeness};
 use super::{ControllerState, MAX_UNDER_WAY};
 use crate::ownership::Action;
 use crate::records::{Contents, CopyJob, Job};
@@ -136,8 +136,8 @@ impl ControllerState {
             return;
         }
         let record = &self.shipping.records[&id];
-        let (gate, job) = (record.gate, record.copy_job().expect("it is a copy").clone());
-        let (_, own_name) = job.name.split_once('@').expect("it is a snapshot's name");
+        let (gate, Some(job)) = (record.gate, record.copy_job().cloned()) else { return };
+        let own_name = job.name.split_once('@').map_or("", |it| it.1);
         let call = cut.unwrap_or_else(|| self.call_to_cut(&[job.head], own_name, job.snapshot.unix_seconds));
         let outcome = self.go_on_cutting(&call);
         self.shipping.leases.entry(lease).and_modify(|it| it.cut = outcome.is_ok().then_some(call));
@@ -154,9 +154,22 @@ impl ControllerState {
                 self.end_shipment(id, Ok(()));
             }
             Err(why) if why.code == weir_wire::ErrorCode::NameTaken => self.end_shipment(id, Err(why)),
+            // A volume that moves is closed meanwhile, and its copy may have taken the very room that it waits for.
+            Err(why)
+                if job.remote.is_none()
+                    && why.class == ErrorClass::NoRoom
+                    && self.has_waited_for_room(id) =>
+            {
+                self.end_shipment(id, Err(why))
+            }
             // All has been copied, so it is worth waiting even for room.
             Err(why) => self.shipping.note_setback(id, self.cx.now, why.message, BETWEEN_TRIES),
         }
+    }
+
+    fn has_waited_for_room(&self, id: ShipmentId) -> bool {
+        let setback = self.shipping.under_way.get(&id).and_then(|it| it.setback.as_ref());
+        setback.is_some_and(|&(since, _)| self.cx.now - since > ROOM_FOUND_WITHIN)
     }
 
     pub(super) fn end_copy(&mut self, id: ShipmentId) {

@@ -5,6 +5,7 @@
 
 mod backups;
 mod bases;
+mod checks;
 mod closed;
 mod copies;
 mod cuts;

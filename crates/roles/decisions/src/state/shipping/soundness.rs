@@ -11,8 +11,8 @@ use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 
-/// A conversion that has found no room for this long is not waited for.
-const ROOM_FOUND_WITHIN: Duration = Duration::from_secs(60);
+/// A move whose copy has waited for room for this long fails.
+pub(super) const ROOM_FOUND_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Wholeness {
@@ -37,13 +37,11 @@ impl ControllerState {
         });
         let mut verdict = Wholeness::Whole;
         for id in self.repairs.critical_in(lineage) {
-            if !self.nodes.has_too_few_left(&self.extents[&id].layout) {
-                verdict = Wholeness::Unknown;
-            } else if !self.surveys.has_asked_about_pieces(snapshot, id.number) {
+            // Even if the snapshot needs nothing of this extent, all that is built on it would count as degraded for good.
+            if self.nodes.has_too_few_left(&self.extents[&id].layout) {
                 return Wholeness::Damaged;
-            } else {
-                harmed.insert(id);
             }
+            verdict = Wholeness::Unknown;
         }
         if harmed.is_empty() && record.holding.has_lost_blocks.get().is_none() {
             return verdict;

@@ -2,6 +2,7 @@
 
 mod actions;
 mod beginnings;
+mod broken_jobs;
 mod busy_logs;
 mod conversions_that_fit;
 mod credit;

@@ -3,6 +3,7 @@
 //! [`letters`] has what the two sites tell each other, [`sending`] takes the states that the standby asks for, and [`receiving`]
 //! fetches them. [`parts`] has the changes of a site's part, and [`soundness`] says whether a state may be relied on.
 
+mod checks;
 mod letters;
 mod parts;
 mod receiving;
@@ -259,11 +260,15 @@ impl ControllerState {
             .flat_map(|it| self.volumes.snapshots_of(&it.info.name));
         let holds_of = |it: VolumeId| self.volumes[it].record.holds.get().map(|it| &it.0);
         let surplus = snapshots.filter(|it| !needed.contains(it)).filter_map(|it| {
-            holds_of(it).filter(|holds| holds.contains_key(MIRROR_HOLD)).map(|holds| (it, holds.len() > 1))
+            let holds = holds_of(it).filter(|holds| holds.contains_key(MIRROR_HOLD))?;
+            // Whoever holds it gets it. But a clone's move only borrows it, and would delete nothing.
+            let is_given =
+                holds.values().any(|it| !matches!(it, weir_commands::holds::HoldOwner::Shipment(_)));
+            Some((it, is_given, holds.len() > 1))
         });
         let (gate, mut is_any_left) = (record.gate, false);
-        for (snapshot, is_held_by_others) in Vec::from_iter(surplus) {
-            if is_held_by_others || self.check_unused(&[snapshot], "").is_ok() {
+        for (snapshot, is_given, is_held) in Vec::from_iter(surplus) {
+            if is_given || !is_held && self.check_unused(&[snapshot], "").is_ok() {
                 self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, MIRROR_HOLD, false);
                 self.delete_if_free(snapshot);
             } else {

@@ -77,7 +77,7 @@ impl ControllerState {
     }
 
     /// Gives up the states that lack one of their snapshots. A standby leaves the others to the operator, and fetches everything.
-    pub(super) fn drop_broken_states(&mut self, id: MirrorId) {
+    pub(in crate::state::shipping) fn drop_broken_states(&mut self, id: MirrorId) {
         let Some(record) = self.shipping.mirrors.all.get(&id).map(|it| &it.record) else { return };
         let Some(place) = record.points.iter().position(|it| self.is_broken(record, it)) else { return };
         tracing::error!(mirror = %id, "one of a mirror's states lacks a snapshot, and is given up");
@@ -97,7 +97,7 @@ impl ControllerState {
         self.drop_broken_states(id);
     }
 
-    fn is_broken(&self, record: &MirrorRecord, Point { snapshots, .. }: &Point) -> bool {
+    pub(super) fn is_broken(&self, record: &MirrorRecord, Point { snapshots, .. }: &Point) -> bool {
         let is_its_own = |(member, &snapshot): (&Member, &VolumeId)| {
             let head = member.volume.and_then(|it| self.volumes.lasting(it));
             let both = head.zip(self.volumes.listed_snapshot(snapshot));

@@ -20,7 +20,7 @@ use crate::ownership::Action;
 use crate::records::{Closed, Contents, Manifest, MoveRecord};
 use crate::state::shipping::copies::CopyOrder;
 
-const HOLD: &str = "(move here)";
+pub(super) const HOLD: &str = "(move here)";
 
 impl ControllerState {
     pub(super) fn begin_arrival(
@@ -127,7 +127,7 @@ impl ControllerState {
         match self.go_on_copying(id) {
             Ok(()) => {}
             Err(why) if why.class.is_worth_retrying() => _ = self.shipping.moves.waits.insert(id, why),
-            Err(why) => self.change_move(id, |it| (it.stage, it.failure) = (Stage::Failed, Some(why))),
+            Err(why) => self.fail_move(id, why),
         }
     }
 
@@ -194,7 +194,7 @@ impl ControllerState {
     }
 
     /// This is the one step in which the volume changes its cell.
-    pub(super) fn arrive(&mut self, id: MoveId, attempt: Attempt, handover: &[u8]) -> Result<(), AdminError> {
+    pub(super) fn arrive(&mut self, id: MoveId, handover: &[u8]) -> Result<(), AdminError> {
         let (record, handover) = (self.shipping.moves.records[&id].clone(), self.read_handover(handover)?);
         let ready = self.check_can_arrive(&record);
         let (head, last) =
@@ -202,11 +202,7 @@ impl ControllerState {
                 Ok(ready) => ready,
                 Err(why) if why.class.is_worth_retrying() => return Err(why),
                 Err(why) => {
-                    let refused =
-                        Gate::open(self.cell.cluster_version()).map(|gate| Stage::Refused(gate, attempt));
-                    self.change_move(id, |it| {
-                        (it.stage, it.failure) = (refused.unwrap_or(Stage::Failed), Some(why))
-                    });
+                    self.fail_move(id, why);
                     return Ok(());
                 }
             };
@@ -256,11 +252,14 @@ impl ControllerState {
     }
 
     pub(super) fn discard_arrival(&mut self, id: MoveId) -> Result<(), AdminError> {
-        let MoveRecord { volume, shipment, .. } = self.shipping.moves.records[&id];
+        let record = self.shipping.moves.records[&id].clone();
         // Another clone that waits for this template begins it again, since only this move has kept its original.
-        shipment.into_iter().for_each(|it| self.forget_shipment(it));
-        if let Ok(head) = self.present_head(volume) {
+        record.shipment.into_iter().for_each(|it| self.forget_shipment(it));
+        if let Some(head) = self.head_of_move(&record) {
             self.delete_with_snapshots(head, false)?;
+        }
+        for copy in record.made {
+            self.volumes.hold_for_shipment(&mut self.cx, record.gate, copy, HOLD, false);
         }
         self.remove_move(id);
         Ok(())

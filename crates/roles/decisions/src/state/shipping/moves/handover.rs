@@ -19,6 +19,9 @@ use crate::records::{BackupScheduleRecord, Job, Manifest, Schedules, ShipmentRec
 pub(super) struct Handover {
     /// The reading of the clock by which the times in here and in the manifest are given.
     clock: Duration,
+    /// A request that is guarded by an earlier revision must not fit again.
+    settings_revision: u64,
+    attachments_revision: u64,
     backup_schedules: Vec<BackupScheduleRecord>,
     /// The backups that a request may yet be repeated for.
     ended_backups: Vec<(ShipmentId, ShipmentRecord)>,
@@ -33,9 +36,12 @@ impl ControllerState {
         let head = self.present_head(volume)?;
         let ended = self.ended_backups_of(volume).map(|id| (id, self.shipping.records[&id].clone()));
         let absent = self.renamed_with(head).into_iter().flat_map(|it| self.sessions.uses_of(it));
-        let held = self.volumes.held_names().barring(&self.volumes[head].record.info.name);
+        let record = &self.volumes[head].record;
+        let held = self.volumes.held_names().barring(&record.info.name);
         Ok(Handover {
             clock: self.clock.read(self.cx.now),
+            settings_revision: record.info.revision,
+            attachments_revision: record.writers.attachments.revision,
             backup_schedules: self.backup_schedules_of(volume).cloned().collect(),
             ended_backups: ended.collect(),
             absent: absent.filter(|it| it.user.bare_name.is_some()).cloned().collect(),
@@ -79,7 +85,7 @@ impl ControllerState {
         let then = handover.as_ref().map(|it| it.clock);
         let by_own_clock = |time: Duration| then.map(|then| now.saturating_add(time).saturating_sub(then));
         // A schedule deletes its oldest whenever it is due, so it is better late than early.
-        let due = |time, every| by_own_clock(time).unwrap_or(now.saturating_add(every));
+        let due = |time, every| by_own_clock(time).unwrap_or(Duration::MAX).min(now.saturating_add(every));
 
         let mut schedules: Schedules = manifest.schedules.clone();
         schedules.values_mut().for_each(|it| it.due = due(it.due, it.plan.every()));
@@ -94,7 +100,17 @@ impl ControllerState {
                 ..it.clone()
             });
         }
-        let Some(Handover { ended_backups, absent, mut held_names, .. }) = handover else { return };
+        let Some(handover) = handover else { return };
+        let Handover {
+            settings_revision, attachments_revision, ended_backups, absent, mut held_names, ..
+        } = handover;
+        self.volumes.go_on_from_revisions(
+            &mut self.cx,
+            &mut self.sessions,
+            head,
+            settings_revision,
+            attachments_revision,
+        );
         for (id, mut record) in ended_backups {
             let is_new = record.end.is_some() && !self.shipping.records.contains_key(&id);
             let (Job::BackUp(job), true) = (&mut record.job, is_new) else { continue };

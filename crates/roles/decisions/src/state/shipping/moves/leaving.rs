@@ -21,7 +21,7 @@ const MAX_FORMER_IDS: usize = 4096;
 const MAX_STEM_CHARS: usize = 100;
 
 /// Several moves may hold one template. No command takes this as a hold's name.
-fn hold_of(id: MoveId) -> String {
+pub(super) fn hold_of(id: MoveId) -> String {
     format!("(move {:016x})", id.0)
 }
 
@@ -254,9 +254,10 @@ impl ControllerState {
     }
 
     pub(super) fn reopen(&mut self, id: MoveId, why: AdminError) {
-        let volume = self.shipping.moves.records[&id].volume;
+        let record = &self.shipping.moves.records[&id];
+        let (volume, head) = (record.volume, self.head_of_move(record));
         self.end_move(id, Err(why.clone()));
-        let Ok(head) = self.present_head(volume) else { return };
+        let Some(head) = head else { return };
         let name = self.volumes[head].record.info.name.clone();
         tracing::info!(volume = name, %why, "a volume stays in its cell");
         self.shipping.moves.failures.insert(volume, (self.cx.now, why.message));
@@ -270,7 +271,7 @@ impl ControllerState {
     /// The volume itself is kept for as long as any deleted one. It gets another name, or whoever undeleted the moved one might get it.
     pub(super) fn delete_departed(&mut self, id: MoveId) -> Result<(), AdminError> {
         let MoveRecord { gate, volume, .. } = self.shipping.moves.records[&id];
-        if let Ok(head) = self.present_head(volume) {
+        if let Some(head) = self.head_of_move(&self.shipping.moves.records[&id]) {
             tracing::info!(
                 volume = self.volumes[head].record.info.name,
                 "a volume has moved to another cell"

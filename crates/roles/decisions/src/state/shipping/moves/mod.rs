@@ -3,6 +3,7 @@
 //! [`leaving`] closes a volume and describes it, [`arriving`] copies it onto its [template](templates), and [`draining`] chooses which goes next.
 
 mod arriving;
+mod checks;
 mod draining;
 mod handover;
 mod leaving;
@@ -127,9 +128,12 @@ impl ControllerState {
                 name: name.unwrap_or_default(),
                 other_cell: record.other_cell,
                 stage: record.stage,
-                done_bytes: sizes.clone().take(record.made.len()).sum::<u64>()
-                    + shipment.as_ref().map_or(0, |it| it.done_bytes),
-                total_bytes: sizes.sum(),
+                done_bytes: sizes
+                    .clone()
+                    .take(record.made.len())
+                    .chain(shipment.as_ref().map(|it| it.done_bytes))
+                    .fold(0, u64::saturating_add),
+                total_bytes: sizes.fold(0, u64::saturating_add),
                 trouble: obstacle.or(setback.map(|why| refusal!(Busy, "{why}"))),
             }
         });
@@ -162,7 +166,7 @@ impl ControllerState {
             }
             (Step::Delete, Stage::Departed(_) | Stage::Unsure) => self.delete_departed(id)?,
             (Step::Begin, _) => self.begin_arrival(gate, id, &manifest)?,
-            (Step::Arrive, Stage::Whole(attempt)) => self.arrive(id, attempt, &manifest)?,
+            (Step::Arrive, Stage::Whole(_)) => self.arrive(id, &manifest)?,
             (Step::Discard, Stage::Copying | Stage::Whole(_) | Stage::Failed | Stage::Refused(..)) => {
                 self.discard_arrival(id)?
             }
@@ -190,6 +194,7 @@ impl ControllerState {
 
     /// Deletes a volume's snapshots, whoever holds or uses them, and then the volume.
     fn delete_with_snapshots(&mut self, head: VolumeId, is_kept: bool) -> Result<(), AdminError> {
+        self.cell.check_store(self.cx.now)?;
         let snapshots = self.volumes.snapshots_by_age(&self.volumes[head].record.info.name);
         snapshots.iter().for_each(|&it| self.volumes.set_holds(&mut self.cx, it, Default::default()));
         self.delete_snapshots(&snapshots)?;

@@ -13,7 +13,7 @@ use weir_core::{FlashClass, VolumeId};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use crate::records::{Contents, Manifest};
+use crate::records::{Closed, Contents, Manifest, VolumeRecord};
 use crate::state::shipping::copies::CopyOrder;
 use crate::state::shipping::soundness::Wholeness;
 
@@ -56,27 +56,11 @@ impl ControllerState {
                 return Ok(Start::With(Some(found), original.clone()));
             }
             let Some(original) = original else { continue };
-            let name = format!("template-{}-{identity}", self.cell.id());
-            // Its clones may want different things of flash.
-            let settings = Settings { flash: FlashClass::Auto, ..Settings::of(&manifest.info) };
-            let holder = match self.volumes.named(&name).map(|it| &it.record) {
-                None => self
-                    .create_with(gate, name.clone(), manifest.info.size_bytes, settings)
-                    .inspect(|&it| self.close_empty(gate, it, ClosedFor::Template))?,
-                Some(it) if !it.is_closed_for(ClosedFor::Template) => continue,
-                Some(it) => match it.closed.get().map(|it| it.contents) {
-                    Some(Contents::PartOf(other)) if self.shipping.under_way.contains_key(&other) => {
-                        return Ok(Start::After(other));
-                    }
-                    _ => it.lasting_id(),
-                },
-            };
-            let shipment = ShipmentId(self.cx.rng.random());
-            // A copy that has lost blocks stays for as long as its clones do.
-            let own_name = match self.volumes.snapshots_of(&name).next() {
-                None => "template".into(),
-                Some(_) => format!("template-{shipment}"),
-            };
+            if let Some(other) = self.shipment_of_template(*identity) {
+                return Ok(Start::After(other));
+            }
+            let (holder, shipment) =
+                (self.empty_holder_like(gate, manifest)?, ShipmentId(self.cx.rng.random()));
             let order = CopyOrder {
                 volume: holder,
                 remote: None,
@@ -84,13 +68,47 @@ impl ControllerState {
                 begin_with: None,
                 base: None,
                 compared: 0..0,
-                own_name,
+                own_name: "template".into(),
                 hold: None,
             };
             return self.start_copy(shipment, order).map(|()| Start::After(shipment));
         }
         // The volume may be a template itself, or be coming back to its clones.
         Ok(Start::With(self.snapshot_with(first.identity)?, Some(first.clone())))
+    }
+
+    fn shipment_of_template(&self, identity: SnapshotIdentity) -> Option<ShipmentId> {
+        let mut awaited = self.shipping.moves.records.values().filter_map(|it| it.shipment);
+        awaited.find(|id| {
+            let job =
+                self.shipping.records.get(id).filter(|it| it.end.is_none()).and_then(|it| it.copy_job());
+            job.is_some_and(|it| it.hold.is_none() && it.snapshot.identity == identity)
+        })
+    }
+
+    fn holders(&self) -> impl Iterator<Item = &VolumeRecord> {
+        self.volumes.listed_heads().map(|it| &it.record).filter(|it| it.is_closed_for(ClosedFor::Template))
+    }
+
+    /// Whether a volume that was to keep a template has got none, and is not getting one.
+    fn is_spare(&self, holder: &VolumeRecord) -> bool {
+        let is_written = |it: &Closed| matches!(it.contents, Contents::PartOf(id) if self.shipping.under_way.contains_key(&id));
+        self.volumes.snapshots_of(&holder.info.name).next().is_none()
+            && !holder.closed.get().is_some_and(is_written)
+    }
+
+    /// Returns the lasting identifier of a volume that can take the template. Nobody can foresee its name, and take that first.
+    fn empty_holder_like(&mut self, gate: Gate<11>, manifest: &Manifest) -> Result<VolumeId, AdminError> {
+        // Its clones may want different things of flash, and may have different tenants.
+        let settings = Settings { flash: FlashClass::Auto, tenant: None, ..Settings::of(&manifest.info) };
+        if let Some(spare) = self.holders().find(|it| self.is_spare(it) && Settings::of(&it.info) == settings)
+        {
+            return Ok(spare.lasting_id());
+        }
+        let name = format!("template-{:016x}", self.cx.rng.random::<u64>());
+        let holder = self.create_with(gate, name, manifest.info.size_bytes, settings)?;
+        self.close_empty(gate, holder, ClosedFor::Template);
+        Ok(holder)
     }
 
     /// Deletes the copies of templates from which no volume comes any more.
@@ -106,12 +124,7 @@ impl ControllerState {
             let has_clones = all.iter().any(|&it| tree.children(it).any(|child| !all.contains(&child)));
             !has_clones && all.iter().all(|&it| self.check_may_go(it).is_ok())
         };
-        let holders = self
-            .volumes
-            .listed_heads()
-            .map(|it| &it.record)
-            .filter(|it| it.is_closed_for(ClosedFor::Template));
-        for head in Vec::from_iter(holders.map(|it| it.info.id).filter(is_needless)) {
+        for head in Vec::from_iter(self.holders().map(|it| it.info.id).filter(is_needless)) {
             let _until_the_next_sweep = self
                 .cell
                 .outdate_volume_list(&mut self.cx)
