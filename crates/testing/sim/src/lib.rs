@@ -24,6 +24,8 @@
 //! | A restored volume is exactly one snapshot of its source, whatever dies or is deleted meanwhile | [`backups::run_with_backups`] |
 //! | A promoted mirror is its source at one instant, and a switchover or a failback loses nothing | [`mirrors::run_with_mirrors`] |
 //! | A volume that moves between cells loses no write and no snapshot | [`moves::run_with_moves`] |
+//! | A block has the copies that were last confirmed for it, less the faults, whatever is done with its volume | [`run_mixed`] |
+//! | No call about a move, a mirror, a backup or a hold stops a leader | [`run_with_nonsense`] |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
@@ -40,8 +42,10 @@ mod guest;
 mod history;
 mod lifelike;
 pub mod mirrors;
+mod mixed;
 pub mod moves;
 mod nemesis;
+mod nonsense;
 mod outages;
 mod promised_room;
 mod random_choices;
@@ -59,6 +63,8 @@ pub use cluster::{Cluster, Machine, Shape, give_word_in_advance, give_word_when_
 pub use dead_links::DeadLink;
 pub use full::{run_full, run_full_with_other_timing};
 pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume, noise};
+pub use mixed::run_mixed;
+pub use nonsense::run_with_nonsense;
 pub use outages::{OutageTally, run_with_outages, run_with_outages_excusing_no_move};
 pub use promised_room::{RoomTally, run_with_promised_room};
 pub use resting::run_resting;

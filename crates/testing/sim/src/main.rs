@@ -121,6 +121,12 @@ struct Kind {
     /// Volumes go back and forth between cells, while every process dies.
     #[arg(long, group = "twist")]
     moves: bool,
+    /// Clones of unlike policies are rolled back, renamed, moved, mirrored and backed up, while nodes are lost for good.
+    #[arg(long, group = "twist")]
+    mixed: bool,
+    /// Calls about moves, mirrors, backups and holds come in any order, and some are damaged.
+    #[arg(long, group = "twist")]
+    nonsense: bool,
     /// Guests use volumes that are being restored or imported, while every process dies.
     #[arg(long, group = "twist")]
     hydration: bool,
@@ -135,6 +141,8 @@ impl Kind {
             _ if self.buckets => weir_sim::backups::run_with_bucket_faults(seed),
             _ if self.hydration => weir_sim::backups::run_with_hydration(seed),
             _ if self.moves => weir_sim::moves::run_with_moves(seed),
+            _ if self.mixed => weir_sim::run_mixed(seed),
+            _ if self.nonsense => weir_sim::run_with_nonsense(seed),
             _ if self.mirrors => weir_sim::mirrors::run_with_mirrors(seed),
             _ if self.resting => weir_sim::run_resting(seed),
             _ if self.commands => println!("{:?}", weir_sim::run_with_commands(seed)),
@@ -166,6 +174,8 @@ impl Kind {
             (self.buckets, "--buckets"),
             (self.mirrors, "--mirrors"),
             (self.moves, "--moves"),
+            (self.mixed, "--mixed"),
+            (self.nonsense, "--nonsense"),
             (self.hydration, "--hydration"),
             (self.resting, "--resting"),
             (self.commands, "--commands"),

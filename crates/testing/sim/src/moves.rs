@@ -90,7 +90,7 @@ impl Site {
     }
 
     /// The volume's snapshots then lie on two branches, and it may have shrunk.
-    fn roll_back(&self, disks: &[Disk], snapshot: &Disk) {
+    pub fn roll_back(&self, disks: &[Disk], snapshot: &Disk) {
         let disk =
             disks.iter().find(|it| it.name == volume_name_of(&snapshot.name)).expect("none is deleted");
         disk.disconnect();
@@ -140,6 +140,16 @@ impl Site {
             seen.is_some()
         });
         assert!(seen.as_ref() == Some(&disk.contents.borrow()), "{} differs", disk.name);
+    }
+
+    /// Returns false if the snapshot has been deleted meanwhile. Otherwise it must hold what the `disk` does.
+    pub fn holds_unless_it_is_gone(&self, snapshot: &str, disk: &Disk) -> bool {
+        match self.cluster.wait("a read", Contents::of(self.client.host(), snapshot)) {
+            Ok(seen) => assert!(seen == *disk.contents.borrow(), "{snapshot} differs"),
+            Err(why @ weir_nbd::ClientError::Failed { .. }) => panic!("{snapshot} cannot be read: {why}"),
+            Err(_) => return false,
+        }
+        true
     }
 
     /// Nothing of a move is left, but for the copies of templates.

@@ -78,6 +78,22 @@ fn volumes_that_move_between_cells_lose_nothing() {
 }
 
 #[test]
+fn every_block_keeps_the_copies_that_were_confirmed_for_it() {
+    for seed in drawn(0..12) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::run_mixed(seed));
+        assert!(outcome.is_ok(), "replay with: {} --mixed", replay_command(seed));
+    }
+}
+
+#[test]
+fn no_call_about_a_shipment_stops_a_leader() {
+    for seed in drawn(0..12) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::run_with_nonsense(seed));
+        assert!(outcome.is_ok(), "replay with: {} --nonsense", replay_command(seed));
+    }
+}
+
+#[test]
 fn every_promoted_mirror_is_its_source_at_one_instant() {
     for seed in drawn(0..8) {
         let outcome = std::panic::catch_unwind(|| weir_sim::mirrors::run_with_mirrors(seed));

@@ -18,6 +18,8 @@ pub struct Footing {
     pub nodes: Vec<usize>,
     /// It can be read without any so many of its pieces.
     pub spare_pieces: usize,
+    /// So many of them are on nodes that have been forgotten.
+    pub lost_pieces: usize,
     /// It has guests' blocks, and not just a part of a map.
     pub is_large: bool,
 }
@@ -53,6 +55,7 @@ pub(crate) fn footings_in(records: &Records, name: &str) -> Vec<Footing> {
             id,
             nodes: nodes.map(|it| Machine::number_in(&records.nodes[&it].profile.name)).collect(),
             spare_pieces: scheme.width() - scheme.data_pieces(),
+            lost_pieces: extent.layout.nodes().filter(|it| records.nodes[it].forgotten).count(),
             is_large: matches!(extent.state, weir_wire::types::ExtentState::Sealed { slots: 32.. }),
         }
     };

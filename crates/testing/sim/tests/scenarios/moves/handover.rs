@@ -153,3 +153,20 @@ fn a_move_does_not_call_a_flattening_off() {
     cluster.heal();
     cluster.wait_until("the flattening", || describe(&site, "v").origin.is_none());
 }
+
+#[test]
+fn no_revision_of_a_volume_comes_round_again_after_a_move() {
+    let site = two_cells();
+    let (Site { cluster, client }, v) = (&site, "v".into());
+    written(&site, "v");
+    for is_on in [false, true].repeat(10) {
+        cluster.wait("a change", client.set_compression(&v, is_on)).unwrap();
+    }
+    let revisions = || [describe(&site, "v")].map(|it| (it.settings_revision, it.attachments_revision))[0];
+    for to in [SECOND_CELL, FIRST] {
+        let before = revisions();
+        move_to(&site, "v", to);
+        let after = revisions();
+        assert!(after.0 > before.0 && after.1 > before.1, "{before:?}, and then {after:?}");
+    }
+}

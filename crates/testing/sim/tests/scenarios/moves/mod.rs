@@ -4,6 +4,7 @@ mod contents;
 mod faults;
 mod handover;
 mod identity;
+mod room;
 mod soundness;
 
 use weir_core::CellId;

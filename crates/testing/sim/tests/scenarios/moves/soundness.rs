@@ -120,3 +120,13 @@ fn what_an_unfinished_clone_has_left_stays_while_a_move_holds_it() {
     site.cluster.world.run_for(500 * SECOND);
     assert!(!is_there());
 }
+
+#[test]
+fn no_volume_s_name_keeps_a_clone_from_moving() {
+    let site = two_cells();
+    let clone = site.clones_of(&written(&site, "golden"), &["clone"]).remove(0);
+    let snapshot = site.cluster.wait("a search", site.client.snapshot(&"golden@v1".into(), 0)).unwrap();
+    site.create_in(Some(FIRST), &format!("template-1-{}", snapshot.identity.unwrap()), MIB, false);
+    move_to(&site, "clone", SECOND_CELL);
+    site.check_holds(&clone);
+}
