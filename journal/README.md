@@ -24,6 +24,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [changed-blocks](changed-blocks.md): comparing two snapshots, for incremental backups
 - [cleaning-when-full](cleaning-when-full.md): many extents at once, long runs, and pacing the writers
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
+- [copies-as-good](copies-as-good.md): what a copy may build on, when a moving volume is given up, and what goes with it
 - [crowds](crowds.md): why thousands of guests that began at once stalled, and what misses wait for
 - [cutting-the-log](cutting-the-log.md): taking a snapshot of a busy volume without making a write wait
 - [deleted-volumes](deleted-volumes.md): keeping a deleted volume for a while, renaming one in use, and quotas across cells
@@ -252,6 +253,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A nightly request under one name made no backup (F18)](bugs/constant-name-made-no-backup.md)
 - [One controller on the wrong store answered for the cell (M11)](bugs/controller-on-empty-store.md)
 - [A change of policy that could not fit was accepted (H10)](bugs/conversion-that-cannot-fit.md)
+- [Restores and standbys dropped a part of the policy](bugs/copies-dropped-settings.md)
 - [A credit put both copies in one rack](bugs/credit-in-one-rack.md)
 - [Status stated more credit than could be written (P110)](bugs/credit-overstated.md)
 - [Writes on credit took twice their size of the free space](bugs/credit-strands-space.md)
@@ -342,6 +344,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A takeover guessed where the log ended (L7, and the takeover's side of L3)](bugs/guessed-log-end.md)
 - [A running guest's disk was rolled back, or became another tenant's](bugs/guest-loses-its-disk.md)
 - [A half-finished upgrade said that going back was safe (M17)](bugs/half-finished-upgrade.md)
+- [A snapshot's name went to another after a move, although it was held](bugs/held-name-lost-in-a-move.md)
 - [A node acknowledged writes to a disk that it knew to be gone](bugs/hidden-disks-take-writes.md)
 - [One folder that hung stopped every mover](bugs/hung-folder-stopped-movers.md)
 - [Flash whose writes hung stayed in service (R7)](bugs/hung-writes.md)
@@ -391,8 +394,14 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Metadata outgrew the recorders, or took a full cell's headroom](bugs/metadata-outgrows-the-recorders.md)
 - [A migration could undo a write, or take a running guest's disk away](bugs/migration.md)
 - [Status advised forcing a healthy guest's volume, and missed a stopped gateway](bugs/missing-gateways.md)
+- [A move built on a damaged template, and deleted the sound original](bugs/move-built-on-lost-blocks.md)
+- [A move deleted a schedule's oldest snapshot early](bugs/move-made-schedules-due.md)
+- [The move of a clone aborted the leader every 16 minutes](bugs/moved-clone-aborted-the-leader.md)
+- [A moved clone had too few copies](bugs/moved-clone-had-too-few-copies.md)
 - [A deletion took what had moved for gone](bugs/moved-taken-for-deleted.md)
 - [Moves between threads stopped readers in an outage](bugs/moves-before-an-outage.md)
+- [Moves took more room than their volumes had](bugs/moves-take-more-room.md)
+- [A tenant's volume could keep a clone from moving](bugs/name-hung-a-move.md)
 - [A tenant could tell another's name while its cell was down (S9)](bugs/names-of-other-tenants.md)
 - [An attachment in a new cell was refused for good](bugs/new-cell-refuses-hosts.md)
 - [A new policy disconnected a volume's only client](bugs/new-policy-disconnects.md)
@@ -452,6 +461,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A change of tenant was refused, and carried out](bugs/refused-and-carried-out.md)
 - [A creation that its cell refused held up all else](bugs/refused-creation.md)
 - [A refused forced deletion disconnected the guest, and said that nothing had changed](bugs/refused-deletion-disconnects.md)
+- [A refused move put its volume in doubt](bugs/refused-move-put-a-volume-in-doubt.md)
 - [A refused removal took the target from the first cell](bugs/refused-removal-took-the-target.md)
 - [A file that had been grown was missing after every restart](bugs/regrown-file.md)
 - [Notes of credit were confirmed although they had not been taken](bugs/rejected-notes.md)
@@ -464,6 +474,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway filled a slow link with appends that it had given up on (P14, P15)](bugs/repeated-appends.md)
 - [A repeated command acted on a second volume (L10)](bugs/repeated-commands.md)
 - [A reader's repeated name still stalled the controller](bugs/repeated-snapshot-name.md)
+- [Repeated requests went wrong after a move](bugs/repeats-after-a-move.md)
 - [A node or disk that was replaced under a leader of 0.2.0 shut the node out](bugs/replaced-under-an-old-leader.md)
 - [A disk that dropped off its bus was never used again (R5)](bugs/replugged-disks.md)
 - [A `weir restart` that was cut short could not be repeated for five minutes](bugs/restart-cannot-be-repeated.md)

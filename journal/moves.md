@@ -31,7 +31,7 @@ A restored target forgets a move that had not arrived. If the source has deleted
 The first design reopened a departed volume as soon as the target had nothing of the move. But the target may have served it, taken writes, and then been restored, while the source was down and could not delete.
 The source then served old bytes without a word. The model had not asked for that. It does now, and a volume that is reopened after its departure waits for `weir volume accept-loss`.
 
-[The model](../crates/testing/model/src/moves.rs) has two directories with late looks and steps, and two restores. Each of its seven planted flaws lets two cells serve the volume, or one serve a stale copy.
+[The model](../crates/testing/model/src/moves.rs) has two directories with late looks and steps, and two restores. Each of its nine planted flaws lets two cells serve the volume, lets one serve a stale copy, or puts a volume in doubt for nothing.
 [The scenarios](../crates/testing/sim/tests/scenarios/moves) kill each party every 83 ms of a move, and restore each store at each stage to each earlier one. `weir-sim seed N --moves` adds guests that race with it, rollbacks and shared volumes.
 
 ## What tests by somebody else found
@@ -47,6 +47,8 @@ None of these needed a fault. The seeds had checked data, and had repeated every
 ## A volume that has moved is not deleted
 
 A deletion by identifier counts as done if that volume is no longer in its cell. After a move that was false. The volume now remembers its former identifiers, and its old cell remembers that it has left. [It took three tries](bugs/moved-taken-for-deleted.md).
+
+What a copy may build on, and what goes with a volume, has [an entry of its own](copies-as-good.md).
 
 ## What remains
 
