@@ -39,6 +39,8 @@ fn snapshots_settings_and_changed_blocks_go_with_a_volume_and_come_back() {
         client.set_backup_schedule(&v, Site::TARGET, plan).await
     };
     site.cluster.wait("settings", settings).unwrap();
+    let images = [&old, &new].map(|it| it.contents.borrow().image());
+    let is_zeros_in_both = |at| images.iter().all(|it| it.iter().skip(at).take(4096).all(|&byte| byte == 0));
     let look = async || {
         let it = client.volume(&v).await.unwrap();
         let snapshots = client.list_snapshots(&[], 0).await.unwrap().items.into_iter();
@@ -51,6 +53,9 @@ fn snapshots_settings_and_changed_blocks_go_with_a_volume_and_come_back() {
         let gateway = Gateway(0).nbd_address();
         let changed =
             weir_nbd::Client::changed_ranges(client.host(), &gateway, "v@new", "old").await.unwrap();
+        // Zeros that were written into a hole count as a change, but a copy stores none.
+        let changed = changed.into_iter().flat_map(|it| it.step_by(4096));
+        let changed = Vec::from_iter(changed.filter(|&at| !is_zeros_in_both(at as usize)));
         (
             it.size_bytes,
             it.flash,
