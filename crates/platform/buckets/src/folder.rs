@@ -70,9 +70,11 @@ impl Root {
                 }
             };
             let root = PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
-            match fs::metadata(&root)?.nlink() {
-                0 => Err(io::Error::other("it has been removed")),
-                _ => Ok(root),
+            // Some network file systems count no links at all.
+            let opened = folder.metadata()?;
+            match opened.nlink() == 0 && fs::metadata(&self.path)?.ino() != opened.ino() {
+                true => Err(io::Error::other("it has been replaced")),
+                false => Ok(root),
             }
         };
         let root = open().map_err(|why| {

@@ -93,6 +93,8 @@ fn formats_match_their_samples() {
         load(&bucket, &folder);
         let found = world.block_on(vault.find(Selection::Page { volume: None, after: None })).unwrap();
         assert_eq!(found.backups, [backup(1), backup(2)]);
+        let roll = world.block_on(vault.roll(backup(1).place)).unwrap();
+        assert!(!roll.is_incomplete && roll.members.len() == if version == FIRST_VERSION { 0 } else { 2 });
         let mut expected = BTreeMap::<u64, Parcel>::new();
         for (backup, nth) in found.backups.iter().zip(1..) {
             changes(nth)
