@@ -10,6 +10,6 @@
 
 **Rejected.** Letting the mover release the pin when it has finished: the leader can give the work out again after a failover, and the backup could be gone by then.
 
-**Cost.** Each restore and verification leaves a tombstone, and a short deletion in the list of shipments. It holds only from version 12 on, since a leader of 0.4.0 would never release such a pin.
+**Cost.** Each restore and verification leaves a tombstone. The release is a shipment, which is listed only if it has stalled or failed. It holds only from version 12 on, since a leader of 0.4.0 would never release such a pin.
 
 **Tests.** `a_plain_restore_outlasts_its_backup_s_deletion…` and the three after it in [`proof.rs`](../../crates/testing/sim/tests/scenarios/backups/proof.rs).

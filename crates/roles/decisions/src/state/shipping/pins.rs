@@ -49,15 +49,11 @@ impl ControllerState {
         }
     }
 
-    /// Every reader ends with a release, of which an operator need hear only if it is held up or has failed.
+    /// Every reader ends with a release, of which an operator need hear only if it has stalled or failed.
     pub(super) fn is_quiet_release(&self, id: ShipmentId) -> bool {
         let record = &self.shipping.records[&id];
-        let is_held_up = self
-            .shipping
-            .under_way
-            .get(&id)
-            .is_some_and(|it| it.setback.is_some() || self.shipping.movers.is_empty());
-        pinned_by(record.backup_name()).is_some() && !is_held_up && !matches!(record.end, Some(Err(_)))
+        pinned_by(record.backup_name()).is_some()
+            && record.end.as_ref().map_or_else(|| self.stall_of(id).is_none(), Result::is_ok)
     }
 
     pub(super) fn release_pin(&mut self, id: ShipmentId) {

@@ -79,7 +79,7 @@ impl ControllerState {
         if !releases.is_empty() {
             return Err(refusal!(
                 Busy,
-                "target '{name}' still has a reader's pin: see `weir backup shipments`"
+                "target '{name}' still has a reader's pin, which a mover must remove first"
             ));
         }
         if is_trial.get().is_none() {
