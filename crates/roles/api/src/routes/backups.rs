@@ -213,45 +213,6 @@ pub async fn restore_backup(
     accepted(caller.run(async move |client| client.restore_backup(&RequestId(request), restore).await).await?)
 }
 
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct NewImport {
-    /// A read-only export as `nbd://HOST:PORT/EXPORT`, or a raw image at an `https://`, `http://` or `file://` URL.
-    url: String,
-    /// By default it is 3.
-    #[schema(minimum = 2, maximum = 3)]
-    copies: Option<u8>,
-    /// By default it is `4+2` after 3 copies, and `4+1` after 2.
-    stripe: Option<String>,
-    tenant: Option<Holder>,
-    /// By default it is the cell with the most room.
-    #[schema(maximum = 65535)]
-    cell: Option<u16>,
-}
-
-/// Make a new volume from a disk outside Weir
-///
-/// Only an operator may. The volume can be used at once, and the disk must stay as it is until the shipment is done. `request` is as
-/// for a backup.
-#[utoipa::path(put, path = "/v1/volumes/{volume}/imports/{request}", params(("volume" = Name, Path), ("request" = Name, Path)),
-    request_body = NewImport, responses((status = 202, description = "It has been started.", body = Shipment)))]
-pub async fn import_volume(
-    caller: Caller,
-    At((volume, request)): At<(String, String)>,
-    _: Asking<Nothing>,
-    Body(NewImport { url, copies, stripe, tenant, cell }): Body<NewImport>,
-) -> Made<Shipment> {
-    let policy = weir_admin::volumes::policy_of(copies.unwrap_or(3), stripe.as_deref())?;
-    let import = weir_admin::backups::Import {
-        url,
-        volume,
-        policy,
-        tenant: tenant.map(|it| it.0),
-        cell: cell.map(CellId),
-    };
-    accepted(caller.run(async move |client| client.import_volume(&RequestId(request), import).await).await?)
-}
-
 /// Read all of a backup
 ///
 /// The backup's name is `volume`, `@` and `snapshot`. `request` is as for a backup.

@@ -50,7 +50,6 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(backups::list_backups))
         .routes(routes!(backups::back_up))
         .routes(routes!(backups::restore_backup))
-        .routes(routes!(backups::import_volume))
         .routes(routes!(backups::verify_backup))
         .routes(routes!(backups::delete_backup))
         .routes(routes!(backups::get_shipment, backups::cancel_shipment))

@@ -8,6 +8,7 @@ mod late_requests;
 mod mirrors;
 mod moves;
 mod one_step;
+mod operations;
 mod preconditions;
 mod roles;
 mod volumes;

@@ -22,7 +22,6 @@ fn all_changes(user: &User, volume: &Value) -> Vec<String> {
         "rollback" => format!(r#"{{"snapshot": "disk", "volume_id": {}}}"#, volume["id"]),
         "{key}" => r#"{"gateways": ["g0"]}"#.into(),
         "{request}" if path.contains("/restores/") => r#"{"target": "disk", "backup": "disk@disk"}"#.into(),
-        "{request}" if path.contains("/imports/") => r#"{"url": "file:///disk"}"#.into(),
         "{request}" if path.ends_with("/backups/{request}") => r#"{"target": "disk"}"#.into(),
         "{request}" if path.contains("/mirrors/") => r#"{"remote": "disk", "rpo_seconds": 60}"#.into(),
         "cell" => r#"{"cell": 0}"#.into(),
