@@ -44,6 +44,8 @@ pub(super) struct Hydration {
     /// The starts and ends of the runs of chunks whose holes are zeros in the source too.
     supplied: RefCell<BTreeMap<u64, u64>>,
     wanted: RefCell<BTreeMap<u64, Weak<Want>>>,
+    /// The chunks that are being logged. A read takes their blocks, whenever it has come and whatever becomes of them.
+    supplying: RefCell<BTreeMap<u64, Weak<BTreeMap<u64, Bytes>>>>,
     for_guests: Signal,
     for_movers: Signal,
 }
@@ -78,13 +80,23 @@ impl Hydration {
         self.for_guests.raise();
     }
 
+    fn note_supplying(&self, chunk: u64, blocks: &Blocks) {
+        let mut all = self.supplying.borrow_mut();
+        all.retain(|_, it| it.strong_count() > 0);
+        all.insert(chunk, Rc::downgrade(blocks));
+        self.want_of(chunk).inspect(|it| _ = it.blocks.set(Rc::clone(blocks)));
+        self.for_guests.raise();
+    }
+
     fn want_of(&self, chunk: u64) -> Option<Rc<Want>> {
         self.wanted.borrow().get(&chunk)?.upgrade()
     }
 
     fn want(&self, chunk: u64) -> Rc<Want> {
         self.want_of(chunk).unwrap_or_else(|| {
-            let (want, mut all) = (Rc::default(), self.wanted.borrow_mut());
+            let blocks = self.supplying.borrow().get(&chunk).and_then(Weak::upgrade);
+            let want = Want { blocks: blocks.map(OnceCell::from).unwrap_or_default(), ..Want::default() };
+            let (want, mut all) = (Rc::new(want), self.wanted.borrow_mut());
             all.retain(|_, it| it.strong_count() > 0);
             all.insert(chunk, Rc::downgrade(&want));
             self.for_movers.raise();
@@ -278,8 +290,7 @@ impl Volume {
                 let numbers = numbers.into_iter().map(|it| chunk * CHUNK_BLOCKS + u64::from(it));
                 let blocks = numbers.zip(payload.chunks(BLOCK_BYTES).map(|it| payload.slice_ref(it)));
                 let blocks = Rc::new(blocks.filter(|it| it.0 * BLOCK < self.source_bytes()).collect());
-                hydration.want_of(chunk).inspect(|it| _ = it.blocks.set(Rc::clone(&blocks)));
-                hydration.for_guests.raise();
+                hydration.note_supplying(chunk, &blocks);
                 let outcome =
                     if hydration.has(chunk) { Ok(()) } else { self.log_into_holes(&blocks, mover).await };
                 match outcome {
