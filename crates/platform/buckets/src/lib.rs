@@ -64,13 +64,11 @@ fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Er
     let (bucket, prefix, endpoint, region, AccessKey { id, secret }) = match address {
         Address::Folder(_) => return Err(Error::NotSupported { source: "a folder has no server".into() }),
         Address::Web(url) => {
-            return Ok(Arc::new(
-                HttpBuilder::new()
-                    .with_url(url)
-                    .with_client_options(options(url))
-                    .with_retry(retry)
-                    .build()?,
-            ));
+            let builder = HttpBuilder::new().with_url(url).with_retry(retry);
+            let build = |options| builder.clone().with_client_options(options).build();
+            // A plain server may redirect to one with TLS, but must also work on a machine that has no authorities.
+            let trusting = build(options(url).with_no_system_certificates(false));
+            return Ok(Arc::new(trusting.or_else(|_| build(options(url)))?));
         }
         Address::S3 { bucket, prefix, endpoint, region, access } => {
             (bucket, prefix, endpoint, region, access)
@@ -182,7 +180,9 @@ impl Bucket for Store {
 
     fn get_part(&self, path: String, range: Range<u64>) -> Pending<'_, Option<Part>> {
         let part = |meta: ObjectMeta, data| {
-            let version = meta.e_tag.unwrap_or_else(|| meta.last_modified.to_string());
+            // The library puts 1970 in place of a missing date.
+            let date = Some(meta.last_modified).filter(|it| it.timestamp() != 0).map(|it| it.to_string());
+            let version = meta.e_tag.or(date).unwrap_or_default();
             Some(Part { data, object_bytes: meta.size, version })
         };
         let is_s3 = self.is_s3;

@@ -64,7 +64,7 @@ pub struct Object {
 pub struct Part {
     pub data: Bytes,
     pub object_bytes: u64,
-    /// This changes when the object is replaced.
+    /// This is likely to change when the object is replaced, and may without that. It is empty if the server gives no such thing.
     pub version: String,
 }
 

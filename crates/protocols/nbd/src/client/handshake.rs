@@ -75,6 +75,9 @@ async fn take_info(inbox: &mut Inbox, export: &str) -> Result<(ExportInfo, bool)
         let mut fields = Fields(&body);
         match kind {
             option_reply::META_CONTEXT => has_context = true,
+            option_reply::SHUTDOWN => {
+                return Err(ClientError::Disconnected("the server is shutting down".into()));
+            }
             // We can do without the other options, and each later reply says which form it has.
             _ if answered != option::GO => {}
             option_reply::INFO if fields.u16() == Some(info::EXPORT) => {
