@@ -28,8 +28,8 @@ hints:
 	  "" \
 	  "The volume is at $$uri" \
 	  "" \
-	  "  qemu-img info $$uri" \
-	  "  qemu-img convert -n -O raw YOUR-IMAGE.qcow2 $$uri" \
+	  "  qemu-img info -f raw $$uri" \
+	  "  qemu-img convert -n -f qcow2 -O raw YOUR-IMAGE.qcow2 $$uri" \
 	  "  qemu-system-x86_64 -accel kvm -accel tcg -m 2G \\" \
 	  "    -drive file=$$uri,format=raw,if=virtio,discard=unmap,detect-zeroes=unmap,file.reconnect-delay=120,werror=stop,rerror=stop" \
 	  "" \
