@@ -37,6 +37,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [going-around-too-much](going-around-too-much.md): so many nodes were avoided as late that the spindles of the rest were full
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
 - [hydration](hydration.md): instant restore and import, in which a guest runs while its blocks are fetched
+- [knowing-a-source](knowing-a-source.md): how an import tells its source from any other disk, by its contents, and what can go unnoticed
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 - [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
 - [late-nodes](late-nodes.md): leaving a copy within milliseconds, and going around a node that lags behind the others
@@ -207,7 +208,9 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 - [A repeated abort took the running guest's disk](bugs/abort-beside-a-lingering-source.md)
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
+- [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
+- [The API's import could never succeed](bugs/api-import-never-worked.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
 - [`weir assign` misread typed lists](bugs/assign-misreads-typed-lists.md)
 - [A forced attach fenced nobody, and an attach landed after its detach](bugs/attach-by-key.md)
@@ -251,6 +254,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A small rollback undid confirmed commands (M2)](bugs/confirmed-changes-undone.md)
 - [Large forwarded writes made a gateway tear down its link to the owner (P14)](bugs/congested-forwarding.md)
 - [A nightly request under one name made no backup (F18)](bugs/constant-name-made-no-backup.md)
+- [Archives and descriptors were imported as disks](bugs/containers-were-imported-as-disks.md)
 - [One controller on the wrong store answered for the cell (M11)](bugs/controller-on-empty-store.md)
 - [A change of policy that could not fit was accepted (H10)](bugs/conversion-that-cannot-fit.md)
 - [Restores and standbys dropped a part of the policy](bugs/copies-dropped-settings.md)
@@ -259,6 +263,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Writes on credit took twice their size of the free space](bugs/credit-strands-space.md)
 - [A gateway did not use the credit that status showed](bugs/credit-under-pressure.md)
 - [CreateVolume changed a volume that it should have refused](bugs/csi-changes-an-existing-volume.md)
+- [Damage under a hydrating guest went unreported](bugs/damage-under-a-guest-was-unreported.md)
 - [What waited for one cell held up the others (P52)](bugs/dead-cell-holds-room.md)
 - [A dead gateway kept a detached volume in use](bugs/dead-gateway-holds-a-detached-volume.md)
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
@@ -320,6 +325,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A migration's source read what its target wrote](bugs/former-host-reads-on.md)
 - [A host read on after its attachment had ended (A1)](bugs/former-hosts.md)
 - [Overwrites hung on a full cell, and what could not be placed was never refused (H4, and part of H5)](bugs/full-cell-hangs.md)
+- [In a full cell, a hydrating guest's reads got ENOSPC](bugs/full-cell-refused-hydrating-reads.md)
 - [On a full disk no backup could be deleted](bugs/full-disk-deleted-no-backup.md)
 - [Flash on a full file system](bugs/full-flash.md)
 - [A full storage showed as empty (P94, P96)](bugs/full-storage-shows-as-empty.md)
@@ -343,6 +349,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory checked a guard long before the cell acted](bugs/guards-checked-too-early.md)
 - [A takeover guessed where the log ended (L7, and the takeover's side of L3)](bugs/guessed-log-end.md)
 - [A running guest's disk was rolled back, or became another tenant's](bugs/guest-loses-its-disk.md)
+- [A guest's reads waited behind its import, and a small write waits for the mover](bugs/guests-waited-behind-an-import.md)
 - [A half-finished upgrade said that going back was safe (M17)](bugs/half-finished-upgrade.md)
 - [A snapshot's name went to another after a move, although it was held](bugs/held-name-lost-in-a-move.md)
 - [A node acknowledged writes to a disk that it knew to be gone](bugs/hidden-disks-take-writes.md)
@@ -352,6 +359,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A large idle volume took checkpoints for ever (H13)](bugs/idle-checkpoints.md)
 - [A gateway that left an idle cell disconnected the clients of a shared volume (P15)](bugs/idle-owner-leaves.md)
 - [A write that was sent again kept the last reserve from the cleaners](bugs/idle-reserve.md)
+- [An import failed at a redirect to HTTPS, and gave errors while its server restarted](bugs/import-failed-at-a-redirect-or-a-restart.md)
+- [An import mixed two disks, and reported success](bugs/import-mixed-two-disks.md)
 - [A volume in use was deleted or rolled back without --force (L11)](bugs/in-use-at-a-silent-gateway.md)
 - [The only client of a shared volume was disconnected (P61)](bugs/joined-ranges.md)
 - [A change of TLS key made Linux drop its path](bugs/key-update-drops-path.md)
@@ -426,6 +435,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Another volume's empty extents took reserved room](bugs/open-extents-take-reserved-room.md)
 - [A clone showed another tenant's names (P55)](bugs/origin-of-another-tenant.md)
 - [One dead link disconnected a writer that kept to its own range](bugs/overlapping-writes-and-a-dead-link.md)
+- [An import that had been overwritten never ended](bugs/overwritten-import-never-ended.md)
 - [`--overwrite` still erased last copies](bugs/overwritten-last-copies.md)
 - [A client of a shared volume was disconnected when another gateway died (P15)](bugs/owner-dies-under-a-write.md)
 - [A snapshot's merge dropped blocks that its volume had got back](bugs/page-that-is-lost-twice.md)
@@ -435,8 +445,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A purge was confirmed, and the volume then appeared](bugs/pending-names-denied.md)
 - [After one loss, pieces found no room although the headroom held (R1)](bugs/piecemeal-plans.md)
 - [A change behind a late request landed](bugs/pipelined-late-request.md)
-- [A policy was confirmed while a snapshot still lacked it](bugs/policy-wait-skipped-snapshots.md)
 - [A pod could read and write every disk of its node](bugs/pods-open-their-nodes-disks.md)
+- [A policy was confirmed while a snapshot still lacked it](bugs/policy-wait-skipped-snapshots.md)
 - [Any local user could read tenants' data (S6)](bugs/private-files.md)
 - [Commands took room that had been promised](bugs/promised-room-was-taken.md)
 - [The Proxmox plugin's late requests took a guest's disk or a new snapshot (P96, P97)](bugs/proxmox-late-requests.md)
@@ -554,9 +564,11 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Two restored cells, and the wrong volume kept the name](bugs/two-restored-cells.md)
 - [A gateway took a new term for a lost one of the same number](bugs/two-terms-of-one-number.md)
 - [A node that nobody could call stayed up (R3)](bugs/uncallable-node.md)
+- [An image that was only touched counted as changed, and its volume was lost](bugs/unchanged-image-was-lost.md)
 - [One list took gigabytes, a gateway's name forged log lines, and a tenant's admin could not attach](bugs/unchecked-lists-and-names.md)
 - [A deleted volume was purged while nobody could bring it back](bugs/undelete-needs-every-cell.md)
 - [An undeleted volume's clients were disconnected when it changed threads (W7)](bugs/undeleted-volume-moves.md)
+- [A hydrating volume that was deleted and brought back gave errors for good](bugs/undeleted-volume-stayed-unfinished.md)
 - [`weir assign` took a unit for a domain](bugs/unit-taken-for-a-domain.md)
 - [A node used disks that no flag named](bugs/unnamed-disks.md)
 - [Changes were missing from the log, and nothing said so](bugs/unread-log-drops-changes.md)

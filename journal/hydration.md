@@ -41,7 +41,7 @@ At first only the volume's own cell held back a deletion of the backup. A test b
 Now a mover makes the pin of a backup that is never finished, [before the volume is created](bugs/restore-before-its-pin.md), which every deletion already respects, and the cell deletes that backup at the end. The bucket's format and its model stay as they are.
 At first that last deletion always swept the family, so a restore removed the packs of a backup whose table was missing for a moment. It now sweeps only if the backup has been deleted.
 
-An image is pinned by its size and its entity tag. An NBD export has nothing of the kind, so it must at least be read-only and keep its size.
+An import [knows its source by its contents](knowing-a-source.md). At first it went by the size and the tag.
 Only an operator may give a URL, since a mover would read its own key for anybody else.
 
 [The model](../crates/testing/model/src/hydration.rs) follows one block, and finds each of five planted flaws. Two of those are about the end: it is hidden until the recorders have it, and the cursor goes back to the start after an accepted loss.
@@ -63,7 +63,6 @@ Reading the code again found one wrong answer before any test had run. After a g
 
 - Until the volume is whole it takes no snapshot, so no backup either. A trim of stored blocks frees nothing, and a full cell can refuse it.
 - A read of a missing block waits while no mover runs, and for 10 s after one has died and before another takes over.
-- A volume that is deleted before it is whole gives errors for good in what it lacked, also if it is brought back.
 - An instant restore must be able to write its pin to the bucket.
-- An export that is replaced by another of the same size is not noticed. NBD is read without TLS, and an image in S3 only through a public URL.
+- NBD is read without TLS, and an image in S3 only through a public URL.
 - A running guest's disk cannot be a source. The recipe with `blockcopy` does that.

@@ -31,7 +31,9 @@ use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
 use crate::schedules::{ListSchedules, ScheduleReport, SetSchedule};
 use crate::seen::{Bearer, FindBearers};
-use crate::shipments::hydration::{FindOwner, Foreign, InspectForeign, Owner, PinBackup, StartImport};
+use crate::shipments::hydration::{
+    FindOwner, Foreign, GiveSourceAgain, InspectForeign, Owner, PinBackup, StartImport,
+};
 use crate::shipments::{
     AddTarget, BackupScheduleReport, CancelShipment, ClaimShipments, CountsOnBackup, Finding, Inquire,
     ListBackupSchedules, ListShipments, ListTargets, Orders, RemoveTarget, SetBackupSchedule, ShipmentReport,
@@ -124,6 +126,7 @@ weir_rpc::service! {
         2456: FindDeparture by Operator | Platform | TenantAdmin | Backup => Answer<Option<VolumeId>>,
         2460: InspectForeign by Operator => Outcome<Option<Foreign>>,
         2461: StartImport by Operator => Outcome<ShipmentReport>,
+        4700: GiveSourceAgain by Operator => Outcome<ShipmentReport>,
         2462: FindOwner by Mover => Answer<Option<Owner>>,
         2465: PinBackup by Operator | Platform => Outcome<Option<()>>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,

@@ -183,6 +183,10 @@ impl AdminCall {
             Self::StartImport(call, _) => {
                 Change::of([call.volume.clone()], format!("from {}", call.source.url))
             }
+            Self::GiveSourceAgain(call, _) => {
+                let detail = format!("from {} {}", call.source.name(), flag("force", call.is_forced));
+                Change::of([name_of(call.volume)], detail.trim_end())
+            }
             Self::StartMove(call, _) => Change::of([name_of(call.volume)], format!("to cell {}", call.to)),
             Self::CancelMove(call, _) => Change::of([name_of(call.volume)], ""),
             Self::DrainCell(call, _) => Change::of([call.cell.to_string()], flag("cancel", !call.is_on)),

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_commands::shipments::hydration::Contents;
+use weir_core::compat::Added;
 use weir_wire::AdminError;
 
 use crate::mover::{Mover, Result};
@@ -50,6 +52,8 @@ pub struct Progress {
     /// A hydration goes on past what it cannot read. These say where it has first done so, and why it cannot end.
     pub first_gap: Cell<Option<u64>>,
     pub fault: RefCell<Option<AdminError>>,
+    /// What an import has found out about its source.
+    pub contents: RefCell<Added<12, Contents>>,
 }
 
 /// The `range` begins with a section, or is empty. All of it is durable when this returns.

@@ -65,6 +65,7 @@ impl Desk {
             done_bytes: progress.done_bytes.get(),
             saved_bytes: progress.saved_bytes.get().min(progress.first_gap.get().unwrap_or(u64::MAX)),
             fault: progress.fault.borrow().clone(),
+            contents: progress.contents.borrow().clone(),
             read_bytes: progress.read_bytes.get(),
             end: running.outcome.borrow().clone(),
         });

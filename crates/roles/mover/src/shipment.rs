@@ -3,11 +3,11 @@
 use std::rc::Rc;
 
 use weir_commands::shipments::{Backup, Base, BucketWork, Finding, Found, Question, Setback, Target, Work};
+use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
 use crate::copy::{Nowhere, Progress, copy};
-use crate::hydration::foreign::Disk;
-use crate::hydration::hydrate;
+use crate::hydration::{hydrate, import};
 use crate::mover::{Mover, Result};
 use crate::pace::Pace;
 use crate::remotes;
@@ -107,18 +107,25 @@ pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result
         Question::Volumes(remote, call) => {
             remotes::describe(&mover.host, &mover.remotes, &remote, &call).await.map(Found::Volumes)
         }
-        Question::Foreign(url) => match Disk::find(&mover, &url).await {
-            Ok(disk) => Ok(Found::Foreign(disk.found)),
-            Err(Setback::Passing(why)) => {
-                Err(refusal!(SourceUnavailable, "mover {} cannot read {why}", mover.config.name))
-            }
-            Err(Setback::Final(why)) => Err(why),
-        },
+        Question::Foreign(url) => inspect(&mover, &url, false, None).await,
+        Question::Contents { gate, url, is_raw } => inspect(&mover, &url, is_raw, Some(gate)).await,
         Question::Letter(to, cell, letter) => {
             let (remote, reply) = remotes::deliver(&mover.host, &mover.remotes, &to, cell, &letter).await?;
             Ok(Found::Reply(remote, reply))
         }
     }
+}
+
+async fn inspect(
+    mover: &Mover,
+    url: &str,
+    is_raw: bool,
+    gate: Option<Gate<12>>,
+) -> std::result::Result<Found, AdminError> {
+    import::inspect(mover, url, is_raw, gate).await.map(Found::Foreign).map_err(|setback| match setback {
+        Setback::Passing(why) => refusal!(SourceUnavailable, "mover {} cannot read {why}", mover.config.name),
+        Setback::Final(why) => why,
+    })
 }
 
 async fn ask_bucket<T>(

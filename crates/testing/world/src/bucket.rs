@@ -65,6 +65,8 @@ struct Shared {
     is_unmounted: Cell<bool>,
     /// How often each has been tampered with.
     versions: RefCell<BTreeMap<String, u64>>,
+    hides_versions: Cell<bool>,
+    delay: Cell<Duration>,
     requests: Cell<u64>,
     written_bytes: Cell<u64>,
     failing_share: Cell<f64>,
@@ -76,9 +78,19 @@ impl SimBucket {
     pub fn new(host: &Host) -> Self {
         let (beneath, is_unmounted, versions, requests, written_bytes, failing_share, faults) =
             Default::default();
-        let host = host.clone();
-        let shared =
-            Shared { host, beneath, is_unmounted, versions, requests, written_bytes, failing_share, faults };
+        let (host, (hides_versions, delay)) = (host.clone(), Default::default());
+        let shared = Shared {
+            host,
+            beneath,
+            is_unmounted,
+            versions,
+            hides_versions,
+            delay,
+            requests,
+            written_bytes,
+            failing_share,
+            faults,
+        };
         Self { shared: Rc::new(shared), place: Rc::default() }
     }
 
@@ -123,6 +135,16 @@ impl SimBucket {
         self.place.objects.borrow().values().map(|it| it.len() as u64 + 1).sum()
     }
 
+    /// Each request takes this much longer.
+    pub fn slow_down(&self, delay: Duration) {
+        self.shared.delay.set(delay);
+    }
+
+    /// Some web servers give neither a tag nor a date.
+    pub fn show_versions(&self, is_on: bool) {
+        self.shared.hides_versions.set(!is_on);
+    }
+
     /// Replaces or removes an object behind everybody's back.
     pub fn tamper(&self, path: &str, data: Option<Bytes>) {
         *self.shared.versions.borrow_mut().entry(path.into()).or_default() += 1;
@@ -152,7 +174,8 @@ impl SimBucket {
         self.shared.requests.update(|count| count + 1);
         self.shared.host.spawn(async move {
             let (shared, hangs) = (&bucket.shared, bucket.strikes(|it| it.hanging_share));
-            shared.host.sleep(if hangs { LONGEST_HANG } else { LONGEST_LATENCY }.mul_f64(rng.random())).await;
+            let latency = if hangs { LONGEST_HANG } else { LONGEST_LATENCY }.mul_f64(rng.random());
+            shared.host.sleep(shared.delay.get() + latency).await;
             if !rng.random_bool(if hangs { 0.5 } else { shared.failing_share.get() }) {
                 let outcome = effect(&bucket);
                 shared.host.sleep(LONGEST_LATENCY.mul_f64(rng.random())).await;
@@ -224,6 +247,7 @@ impl Bucket for SimBucket {
             let Some(whole) = it.read(&path)? else { return Ok(None) };
             let [start, end] = [range.start, range.end].map(|at| whole.len().min(at as usize));
             let version = it.shared.versions.borrow().get(&path).copied().unwrap_or(0).to_string();
+            let version = if it.shared.hides_versions.get() { String::new() } else { version };
             Ok(Some(Part { data: whole.slice(start..end), object_bytes: whole.len() as u64, version }))
         })
     }

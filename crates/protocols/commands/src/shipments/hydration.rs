@@ -1,7 +1,9 @@
 //! Volumes that take clients while a mover fetches their blocks. `journal/hydration.md` has the design.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{StoreId, VolumeId};
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
@@ -56,13 +58,34 @@ pub struct PinBackup {
     pub id: ShipmentId,
 }
 
-/// A disk outside Weir, as a mover has first found it. Anything else under that URL is not it.
+/// A disk outside Weir, and where it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Foreign {
     pub url: String,
     pub size_bytes: u64,
-    /// An image's entity tag, or the time of its last change. An export has none.
+    /// An image's entity tag, or the time of its last change. It counts only where the contents are not known.
     pub version: String,
+    pub contents: Added<12, Contents>,
+}
+
+pub type Digest = u32;
+
+/// The checksums by which a disk is known. Only movers work them out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    pub samples: Digest,
+    /// These go as far as the disk has been read. One that could not be read has none.
+    pub stretches: Vec<Option<Digest>>,
+    /// The chunks beyond that which guests have been given.
+    pub early_chunks: BTreeMap<u64, Digest>,
+}
+
+impl Contents {
+    /// Whether nothing that both know differs.
+    pub fn agree_with(&self, other: &Self) -> bool {
+        let mut pairs = self.stretches.iter().zip(&other.stretches).filter_map(|(a, b)| a.zip(*b));
+        self.samples == other.samples && pairs.all(|(a, b)| a == b)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -113,6 +136,20 @@ pub struct InspectForeign {
     pub gate: Gate<11>,
     pub number: u64,
     pub url: String,
+    /// It is taken for a raw disk, whatever it looks like.
+    pub is_raw: Added<12, ()>,
+}
+
+/// Says where a hydrating volume's source is now. Only an operator may, as for a [`StartImport`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GiveSourceAgain {
+    pub gate: Gate<12>,
+    pub volume: VolumeId,
+    pub source: Source,
+    /// A backup has this.
+    pub target: String,
+    /// A disk of the same size is taken although its contents differ, or are not known.
+    pub is_forced: bool,
 }
 
 /// It hydrates the volume that the caller creates next, with the shipment's identifier as the number of its request.

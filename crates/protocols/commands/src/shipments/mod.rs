@@ -12,7 +12,7 @@ use weir_core::{CellId, Policy, VolumeId, is_plain_name};
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
 
-use self::hydration::{Foreign, HydrationWork};
+use self::hydration::{Contents, Foreign, HydrationWork};
 use crate::copies::{CopyWork, Remote};
 use crate::holds::SnapshotIdentity;
 use crate::mirrors::{DescribeForMirror, Description, Letter, Reply};
@@ -386,6 +386,8 @@ pub enum Question {
     Identify(Gate<12>, Target),
     /// It tries a target that has been added before, and labels nothing.
     TryAgain(Gate<12>, Target),
+    /// It is as [`Foreign`](Self::Foreign), and finds the disk's contents too.
+    Contents { gate: Gate<12>, url: String, is_raw: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -421,6 +423,8 @@ pub struct Report {
     /// What it has taken from its source under this lease.
     pub read_bytes: u64,
     pub fault: Option<AdminError>,
+    /// What an import knows of its source by now.
+    pub contents: Added<12, Contents>,
     pub end: Option<Result<(), Setback>>,
 }
 

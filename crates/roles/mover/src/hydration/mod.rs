@@ -3,10 +3,13 @@
 //! Damage ends nothing, since the guest needs all that is sound. It is reported, and tried again until it has been mended or the
 //! guest has written over it.
 
-pub mod foreign;
+mod containers;
+mod digests;
+mod foreign;
+pub mod import;
 mod owner;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
@@ -16,12 +19,13 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_commands::shipments::Setback;
-use weir_commands::shipments::hydration::{self, HydrationWork};
+use weir_commands::shipments::hydration::{self, Foreign, HydrationWork};
 use weir_wire::forward::hydration::{CHUNK_BYTES, Content, SupplyError};
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
-use self::foreign::Disk;
-use self::owner::{CHUNKS_PER_SECTION, Owner, blocks_of, numbers_of};
+use self::foreign::For;
+use self::import::Import;
+use self::owner::{CHUNKS_PER_SECTION, Owner, blocks_of, chunks_in, numbers_of};
 use crate::copy::{Progress, SECTIONS_PER_WINDOW, Sink, Source, copy};
 use crate::mover::{BETWEEN_TRIES, Mover, Result};
 use crate::pace::{Pace, Use};
@@ -33,72 +37,126 @@ const WANTED_AT_ONCE: usize = 16;
 /// One round of tries ends once so many damaged chunks have failed again.
 const FAILURES_PER_ROUND: usize = 64;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(10);
+const REPORT_CONTENTS_EVERY: Duration = Duration::from_millis(250);
 
 struct Hydrator<'a, S> {
     mover: &'a Mover,
     pace: &'a Pace,
     progress: &'a Progress,
     work: &'a HydrationWork,
-    source: S,
     /// What guests wait for must not queue behind the rest.
-    for_guests: Owner<'a>,
-    for_the_rest: Owner<'a>,
+    for_guests: Line<'a, S>,
+    for_the_rest: Line<'a, S>,
     /// The sections that could not be read or supplied as a whole.
     damaged: RefCell<BTreeSet<u64>>,
 }
 
+struct Line<'a, S> {
+    source: &'a S,
+    owner: Owner<'a>,
+}
+
 /// It never fails for good.
 pub async fn hydrate(mover: &Mover, pace: &Pace, progress: &Progress, work: HydrationWork) -> Result<()> {
+    let is_look_alike = Cell::new(false);
     let outcome = async {
         match (&work.source, &work.target) {
             (hydration::Source::Backup(backup), Some(target)) => {
                 let vault = Vault::at(mover, target)?;
                 vault.check_label().await?;
-                run(mover, pace, progress, &work, Reader::pinned(&vault, backup, work.id).await?).await
+                let source = Reader::pinned(&vault, backup, work.id).await?;
+                let it = Hydrator::new(mover, pace, progress, &work, [&source; 2]).await?;
+                it.beside_guests(it.supply_the_rest()).await
             }
             (hydration::Source::Backup(_), None) => Err(Setback::Passing("its target is gone".into())),
-            (hydration::Source::Foreign(it), _) => {
-                run(mover, pace, progress, &work, Disk::open(mover, it).await?).await
+            (hydration::Source::Foreign(meant), _) => {
+                let import = Import::open(mover, meant).await?;
+                let outcome = run_import(mover, pace, progress, &work, &import, meant).await;
+                is_look_alike.set(import.is_look_alike.get());
+                outcome
             }
         }
     };
-    match outcome.await {
-        // Guests get errors for a while, and then the source is opened again.
-        Err(Setback::Final(why)) => {
-            progress.fault.replace(Some(why.clone()));
-            let refusing = run(mover, pace, progress, &work, Unreadable(why.clone()));
-            let again = |_| Err(Setback::Passing(why.message.clone()));
-            mover.host.timeout(BETWEEN_ROUNDS, refusing).await.unwrap_or_else(again)
+    let why = match outcome.await {
+        Err(Setback::Final(why)) => why,
+        outcome => return outcome,
+    };
+    // Guests get errors for a while, and then the source is opened again.
+    progress.fault.replace(Some(why.clone()));
+    let source = Unreadable(why.clone());
+    let it = Hydrator::new(mover, pace, progress, &work, [&source; 2]).await?;
+    let refusing = it.beside_guests(async {
+        // Guests may have been given blocks of a look-alike, which must not pass for done.
+        if is_look_alike.get() || !it.pass_what_is_not_needed().await {
+            std::future::pending().await
         }
-        outcome => outcome,
-    }
+        Ok(())
+    });
+    mover.host.timeout(BETWEEN_ROUNDS, refusing).await.unwrap_or(Err(Setback::Passing(why.message)))
 }
 
-async fn run(
+async fn run_import(
     mover: &Mover,
     pace: &Pace,
     progress: &Progress,
     work: &HydrationWork,
-    source: impl Source,
+    import: &Import<'_>,
+    meant: &Foreign,
 ) -> Result<()> {
-    let cell =
-        mover.client.cell_numbered(work.volume.cell).await.map_err(|why| Setback::Passing(why.message))?;
-    let [for_guests, for_the_rest] = [(); 2].map(|()| Owner::new(cell, work.volume));
-    let damaged = RefCell::default();
-    let it = Hydrator { mover, pace, progress, work, source, for_guests, for_the_rest, damaged };
-    match select(pin!(it.supply_the_rest()), pin!(it.serve_guests())).await {
-        Either::Left((outcome, _)) => outcome,
-        Either::Right((failed, _)) => failed.map(|never| match never {}),
-    }
+    let sources = [For::Guest, For::Background].map(|whom| import.as_source(whom));
+    let it = Hydrator::new(mover, pace, progress, work, sources.each_ref()).await?;
+    let report = || drop(progress.contents.replace(meant.contents.clone().map(|_| import.contents())));
+    let supplying = it.beside_guests(async {
+        import.survey().await?;
+        report();
+        it.supply_the_rest().await
+    });
+    let watching = async {
+        loop {
+            match mover.host.timeout(REPORT_CONTENTS_EVERY, import.disk.rejection()).await {
+                Ok(rejection) => return Err(rejection),
+                Err(_) => report(),
+            }
+        }
+    };
+    let outcome = select(pin!(watching), pin!(supplying)).await.factor_first().0;
+    report();
+    outcome
 }
 
-impl<S: Source> Hydrator<'_, S> {
+impl<'a, S: Source> Hydrator<'a, S> {
+    /// The first of the `sources` is read for guests.
+    async fn new(
+        mover: &'a Mover,
+        pace: &'a Pace,
+        progress: &'a Progress,
+        work: &'a HydrationWork,
+        sources: [&'a S; 2],
+    ) -> Result<Self> {
+        let cell = mover
+            .client
+            .cell_numbered(work.volume.cell)
+            .await
+            .map_err(|why| Setback::Passing(why.message))?;
+        let [for_guests, for_the_rest] =
+            sources.map(|source| Line { source, owner: Owner::new(cell, work.volume) });
+        Ok(Self { mover, pace, progress, work, for_guests, for_the_rest, damaged: RefCell::default() })
+    }
+
+    async fn beside_guests(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        match select(pin!(work), pin!(self.serve_guests())).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right((failed, _)) => failed.map(|never| match never {}),
+        }
+    }
+
     async fn serve_guests(&self) -> Result<Infallible> {
         let under_way = RefCell::new(BTreeSet::new());
-        let wanted = stream::repeat(()).then(|()| self.for_guests.wanted()).flat_map(stream::iter);
+        let wanted = stream::repeat(()).then(|()| self.for_guests.owner.wanted()).flat_map(stream::iter);
         let serve = async |chunk| {
             if under_way.borrow_mut().insert(chunk) {
-                let _the_guest_has_been_told = self.supply_chunk(&self.for_guests, chunk).await?;
+                let fault = self.supply_chunk(&self.for_guests, chunk).await?;
+                fault.into_iter().for_each(|why| self.note_fault(why));
                 under_way.borrow_mut().remove(&chunk);
             }
             Ok(())
@@ -107,17 +165,25 @@ impl<S: Source> Hydrator<'_, S> {
         unreachable!("the questions never end")
     }
 
+    fn note_fault(&self, why: AdminError) {
+        self.progress.fault.borrow_mut().get_or_insert(why);
+    }
+
     /// Returns why the volume still needs the chunk, if it does.
-    async fn supply_chunk(&self, owner: &Owner<'_>, chunk: u64) -> Result<Option<AdminError>> {
+    async fn supply_chunk(
+        &self,
+        Line { source, owner }: &Line<'_, S>,
+        chunk: u64,
+    ) -> Result<Option<AdminError>> {
         let (section, sections) = (chunk / CHUNKS_PER_SECTION, self.size_bytes().div_ceil(SECTION_BYTES));
         let supply = async {
-            if let Some(stored) = self.source.changes(section..section + 1).await?.remove(&section) {
+            if let Some(stored) = source.changes(section..section + 1).await?.remove(&section) {
                 let blocks = numbers_of(chunk).filter(|&it| stored.contains(it)).collect();
-                return Ok(owner.supply_blocks(chunk, &self.source.read(section, &blocks).await?).await);
+                return Ok(owner.supply_blocks(chunk, &source.read(section, &blocks).await?).await);
             }
             // A trim or a scan of free space would otherwise ask for each chunk.
             let window = section..sections.min(section + SECTIONS_PER_WINDOW);
-            let end = self.source.changes(window.clone()).await?.into_keys().next().unwrap_or(window.end);
+            let end = source.changes(window.clone()).await?.into_keys().next().unwrap_or(window.end);
             let chunks = section * CHUNKS_PER_SECTION..end.max(section + 1) * CHUNKS_PER_SECTION;
             Ok(owner.supply(Content::Zeros { chunks }).await)
         };
@@ -135,6 +201,20 @@ impl<S: Source> Hydrator<'_, S> {
 
     fn size_bytes(&self) -> u64 {
         self.work.source.size_bytes()
+    }
+
+    /// Moves the cursor past what guests have written over. That writes nothing, so it keeps no pace. Returns whether that is all.
+    async fn pass_what_is_not_needed(&self) -> bool {
+        let Progress { done_bytes, saved_bytes, first_gap, .. } = self.progress;
+        let from = saved_bytes.get().min(first_gap.take().unwrap_or(u64::MAX)).max(self.work.from_bytes);
+        for chunk in from.div_ceil(CHUNK_BYTES)..self.size_bytes().div_ceil(CHUNK_BYTES) {
+            let passed_bytes = chunk / CHUNKS_PER_SECTION * SECTION_BYTES;
+            [done_bytes, saved_bytes].iter().for_each(|it| it.set(passed_bytes));
+            if self.for_the_rest.owner.supply(Content::Unreadable { chunk }).await.is_err() {
+                return false;
+            }
+        }
+        true
     }
 
     async fn supply_the_rest(&self) -> Result<()> {
@@ -174,10 +254,6 @@ impl<S: Source> Hydrator<'_, S> {
     }
 }
 
-fn chunks_in(section: u64) -> Range<u64> {
-    section * CHUNKS_PER_SECTION..(section + 1) * CHUNKS_PER_SECTION
-}
-
 fn refusal_of(error: SupplyError) -> AdminError {
     match error {
         SupplyError::NoSpace => refusal!(NoSpace, "the cell has no room for the volume's data"),
@@ -188,12 +264,13 @@ fn refusal_of(error: SupplyError) -> AdminError {
 /// A section that cannot be read seems empty, and is put off.
 impl<S: Source> Source for Hydrator<'_, S> {
     async fn changes(&self, sections: Range<u64>) -> Result<BTreeMap<u64, Blocks>> {
-        self.source.changes(sections).await
+        self.for_the_rest.source.changes(sections).await
     }
 
     async fn read(&self, section: u64, blocks: &Blocks) -> Result<Parcel> {
-        match self.source.read(section, blocks).await {
-            Err(Setback::Final(_)) => {
+        match self.for_the_rest.source.read(section, blocks).await {
+            Err(Setback::Final(why)) => {
+                self.note_fault(why);
                 self.put_off(section);
                 Ok(Parcel::new())
             }
@@ -216,16 +293,16 @@ impl<S: Source> Sink for Hydrator<'_, S> {
             if bytes == 0 {
                 continue;
             }
-            let supply = async || self.for_the_rest.supply_blocks(chunk, &parcel).await;
+            let supply = async || self.for_the_rest.owner.supply_blocks(chunk, &parcel).await;
             while let Err(error) = self.pace.run(host, kind, bytes, supply).await {
                 if error != SupplyError::NoSpace {
                     self.put_off(section);
                     return Ok(());
                 }
-                self.progress.fault.replace(Some(refusal_of(error)));
+                self.note_fault(refusal_of(error));
                 host.sleep(BETWEEN_TRIES).await;
             }
-            self.progress.fault.take();
+            self.progress.fault.borrow_mut().take_if(|why| why.code == ErrorCode::NoSpace);
         }
         Ok(())
     }

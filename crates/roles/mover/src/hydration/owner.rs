@@ -104,6 +104,10 @@ impl<'a> Owner<'a> {
     }
 }
 
+pub fn chunks_in(section: u64) -> std::ops::Range<u64> {
+    section * CHUNKS_PER_SECTION..(section + 1) * CHUNKS_PER_SECTION
+}
+
 /// Returns the numbers, within its section, of a chunk's blocks.
 pub fn numbers_of(chunk: u64) -> std::ops::Range<u16> {
     let first = (chunk % CHUNKS_PER_SECTION * CHUNK_BLOCKS) as u16;

@@ -82,7 +82,14 @@ impl Site {
 
     pub async fn import(&self, url: &str, volume: &str) -> Result<Shipment> {
         let policy = Policy::new(3, None).expect("three copies are allowed");
-        let import = || Import { url: url.into(), volume: volume.into(), policy, tenant: None, cell: None };
+        let import = || Import {
+            url: url.into(),
+            is_raw: false,
+            volume: volume.into(),
+            policy,
+            tenant: None,
+            cell: None,
+        };
         self.surely(async |request| self.client.import_volume(request, import()).await).await
     }
 }

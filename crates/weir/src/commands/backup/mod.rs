@@ -71,6 +71,9 @@ pub enum Command {
         /// Let it be used at once. Until it is whole, its reads need a mover and the target
         #[arg(long)]
         instant: bool,
+        /// The volume is hydrating already, and this target is where its backup is now
+        #[arg(long, conflicts_with_all = ["copies", "tenant", "cell"])]
+        again: bool,
         /// Return only when the volume is whole. The restore goes on if this command is interrupted
         #[arg(long)]
         wait: bool,
@@ -137,6 +140,7 @@ impl Command {
                 tenant,
                 cell,
                 instant,
+                again,
                 wait,
             } => {
                 let policy = copies.map(|copies| policy_of(copies, stripe.as_deref())).transpose()?;
@@ -152,11 +156,18 @@ impl Command {
                     is_instant: instant,
                 };
                 client.begin_cells_if_all_are_new().await?;
-                let started = vec![client.changing(client.restore_backup(&request, restore)).await?];
+                let started = vec![match again {
+                    true => {
+                        client
+                            .changing(client.restore_again(&(&volume).into(), &restore.target, &name))
+                            .await?
+                    }
+                    false => client.changing(client.restore_backup(&request, restore)).await?,
+                }];
                 let all = if wait { follow(client, "Restoring", started).await? } else { started };
                 output.show(&all[0], || match wait {
                     true => format!("Restored {name} as {volume}."),
-                    false if instant => format!("{volume} can be used while {name} is restored into it. `weir backup shipments` shows how far."),
+                    false if instant || again => format!("{volume} can be used while {name} is restored into it. `weir backup shipments` shows how far."),
                     false => format!("Restoring {name} as {volume}. `weir backup shipments` shows how far."),
                 })
             }

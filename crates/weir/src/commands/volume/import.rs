@@ -17,6 +17,15 @@ pub struct Args {
     /// nbd://HOST:PORT/EXPORT, https://HOST/disk.raw, or file:///srv/disk.raw on every mover. It must not change meanwhile
     #[arg(long, value_name = "URL")]
     from: String,
+    /// Take it for a raw disk although it looks like another format. Say so only if the old host has used it as one
+    #[arg(long)]
+    raw: bool,
+    /// The volume is hydrating already, and this is where the same disk is now
+    #[arg(long, conflicts_with_all = ["copies", "stripe", "tenant", "cell"])]
+    again: bool,
+    /// Go on from that disk although its contents differ. The volume may then have parts of both
+    #[arg(long, requires = "again")]
+    force: bool,
     /// How many copies new data gets
     #[arg(long, value_name = "2|3", default_value_t = 3)]
     copies: u8,
@@ -36,11 +45,14 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { name, from, copies, stripe, tenant, cell, wait } = self;
+        let Self { name, from, raw, again, force, copies, stripe, tenant, cell, wait } = self;
         let (policy, cell) = (policy_of(copies, stripe.as_deref())?, cell.map(CellId));
-        let import = Import { url: from.clone(), volume: name.clone(), policy, tenant, cell };
+        let import = Import { url: from.clone(), is_raw: raw, volume: name.clone(), policy, tenant, cell };
         client.begin_cells_if_all_are_new().await?;
-        let started = vec![client.changing(client.import_volume(&client.new_request(), import)).await?];
+        let started = vec![match again {
+            true => client.changing(client.import_again(&(&name).into(), &from, force)).await?,
+            false => client.changing(client.import_volume(&client.new_request(), import)).await?,
+        }];
         let all = if wait { follow(client, "Importing", started).await? } else { started };
         output.show(&all[0], || match wait {
             true => format!("Imported {name}. {from} is no longer needed."),

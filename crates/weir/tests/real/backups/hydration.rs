@@ -1,13 +1,16 @@
 //! Instant restores and imports, with real movers and `qemu-nbd`.
 
 use std::fs;
-use std::process::{Child, Command};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 
 use weir_core::size::MIB;
 
 use super::s3::S3;
 use super::{add_s3, assert_refused, back_up, start};
-use crate::support::{eventually, succeed, unused_address};
+use crate::support::{Cluster, eventually, succeed, unused_address};
 
 struct Server(Child);
 
@@ -48,7 +51,7 @@ fn a_raw_file_and_a_qcow2_image_behind_qemu_nbd_are_imported_exactly() {
     assert_refused(
         &cluster,
         &format!("volume import a --from file://{}", qcow2.display()),
-        "is a qcow2 image",
+        "looks like a qcow2 image",
     );
     assert_refused(&cluster, &format!("volume import a --from file://{}.old", raw.display()), "is missing");
 
@@ -66,4 +69,87 @@ fn a_raw_file_and_a_qcow2_image_behind_qemu_nbd_are_imported_exactly() {
             assert!(read.unwrap() == part, "{volume} differs");
         }
     }
+}
+
+fn run_script(cluster: &Cluster, script: &str) {
+    succeed(Command::new("bash").current_dir(cluster.path("")).args(["-ec", script]));
+}
+
+#[test]
+fn no_archive_descriptor_or_other_container_is_taken_for_a_raw_disk_unless_the_operator_says_so() {
+    let cluster = start("", 4);
+    fs::write(cluster.path("disk.raw"), vec![7; MIB as usize]).unwrap();
+    run_script(
+        &cluster,
+        "mkdir all; for form in qcow qcow2 qed parallels vdi vhdx vpc vmdk; do qemu-img convert -f raw -O $form disk.raw all/$form; done
+         qemu-img convert -f raw -O vpc -o subformat=fixed disk.raw all/fixed
+         qemu-img convert -f raw -O vmdk -o subformat=monolithicFlat disk.raw flat.vmdk; mv flat.vmdk all
+         tar cf all/ova disk.raw; gzip < disk.raw > all/gz; python3 -m zipfile -c all/zip disk.raw
+         python3 -c 'import bz2; open(\"all/bz2\", \"wb\").write(bz2.compress(bytes(4096)))'
+         echo '<Envelope/>' > all/ovf; truncate -s %512 all/*; head -c 70001 disk.raw > all/cut",
+    );
+    let files = Vec::from_iter(fs::read_dir(cluster.path("all")).unwrap().map(|it| it.unwrap().path()));
+    assert_eq!(files.len(), 16);
+    for file in files {
+        assert_refused(&cluster, &format!("volume import a --from file://{}", file.display()), "give --raw");
+    }
+    cluster.run(&format!("volume import a --from file://{} --raw --wait", cluster.path("all/cut").display()));
+    let read = cluster.attach("g0", "a", async |client| client.read(0, 70144).await).unwrap();
+    assert!(read == [&[7; 70001][..], &[0; 143]].concat());
+}
+
+#[test]
+fn an_image_is_imported_through_a_redirect_to_a_server_with_tls_and_no_tags() {
+    let cluster = start("", 4);
+    let image = Vec::from_iter((0..3 * MIB).map(|at| (at % 251) as u8));
+    fs::write(cluster.path("disk.raw"), &image).unwrap();
+    run_script(
+        &cluster,
+        "issue='openssl req -x509 -newkey rsa:2048 -nodes'; $issue -subj /CN=authority -keyout ca.key -out ca.pem
+         $issue -subj /CN=images -CA ca.pem -CAkey ca.key -keyout web.key -out web.pem \\
+           -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE",
+    );
+    let mut python = Command::new("python3");
+    python.current_dir(cluster.path("")).args(["-c", include_str!("web_server.py")]);
+    let mut server = Server(python.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+    let port = BufReader::new(server.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    cluster.kill(&["m0"]);
+    succeed(
+        cluster.command("up --detach m0").env("SSL_CERT_FILE", cluster.path("ca.pem")).env("no_proxy", "*"),
+    );
+    cluster.run(&format!("volume import a --from http://127.0.0.1:{port}/disk.raw --wait"));
+    assert!(cluster.attach("g0", "a", async |client| client.read(0, 3 << 20).await).unwrap() == image);
+}
+
+#[test]
+fn a_server_that_is_shutting_down_counts_as_away_and_not_as_a_wrong_source() {
+    let (cluster, listener) = (start("", 4), TcpListener::bind("127.0.0.1:0").unwrap());
+    let line = format!("volume import a --from nbd://{} --json", listener.local_addr().unwrap());
+    let refusal = [&0x3e889045565a9u64.to_be_bytes()[..], b"\0\0\0\x07\x80\0\0\x07\0\0\0\0"].concat();
+    std::thread::spawn(move || {
+        for mut link in listener.incoming().flatten() {
+            let _unless_it_has_gone = link.write_all(&[b"NBDMAGICIHAVEOPT\0\x03", &refusal[..]].concat());
+            let _until_it_goes = link.read_to_end(&mut Vec::new());
+        }
+    });
+    let said = cluster.command(&line).output().unwrap();
+    let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+    assert!(said.contains("source_unavailable") && said.contains("shutting down"), "{said}");
+}
+
+#[test]
+fn no_command_in_the_manual_lets_qemu_guess_a_format_or_serve_the_network() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let guides = fs::read_dir(root.join("docs/guide")).unwrap().map(|it| it.unwrap().path());
+    let pages = guides.chain(["README.md", "Makefile"].map(|it| root.join(it))).filter(|it| it.is_file());
+    let text = String::from_iter(pages.map(|it| fs::read_to_string(it).unwrap())).replace("\\\n", "");
+    let commands = |program: &str| {
+        Vec::from_iter(text.split(program).skip(1).map(|rest| rest.split(['\n', '`']).next().unwrap()))
+    };
+    let (servers, tools) = (commands("qemu-nbd "), commands("qemu-img "));
+    assert!(!servers.is_empty() && tools.len() > 5);
+    for command in servers {
+        assert!(command.contains("--format ") && command.contains("--bind 127.0.0.1"), "{command}");
+    }
+    tools.iter().for_each(|it| assert!(it.contains(" -f ") || it.contains("--image-opts"), "{it}"));
 }

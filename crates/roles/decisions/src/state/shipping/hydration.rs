@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use weir_commands::shipments::hydration::{
-    FindOwner, Foreign, HydrationWork, InspectForeign, Location, Owner, Source, StartImport,
+    Contents, FindOwner, Foreign, GiveSourceAgain, HydrationWork, InspectForeign, Location, Owner, Source,
+    StartImport,
 };
 use weir_commands::shipments::{Found, Question, ShipmentId, ShipmentReport};
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_wire::control::Notification;
 use weir_wire::types::Hydration;
 use weir_wire::{AdminError, Warning, refusal, warning};
@@ -17,7 +18,7 @@ use weir_wire::{AdminError, Warning, refusal, warning};
 use super::ControllerState;
 use super::reports::NO_MOVER;
 use super::restores::CREATED_WITHIN;
-use crate::records::{HydrationJob, Job, VolumeRecord};
+use crate::records::{HydrationJob, Job, ShipmentRecord, VolumeRecord};
 
 /// Guests wait for each of them, so one mover must be able to serve them all.
 pub(super) const MAX_HYDRATIONS: usize = 256;
@@ -27,7 +28,12 @@ const ADOPTER_TURN: Duration = Duration::from_secs(2);
 impl ControllerState {
     pub fn inspect_foreign(&mut self, call: &InspectForeign) -> Result<Option<Foreign>, AdminError> {
         Location::parse(&call.url)?;
-        match self.ask_mover(call.number, Question::Foreign(call.url.clone()))? {
+        let (url, is_raw) = (call.url.clone(), call.is_raw.get().is_some());
+        let question = match Gate::open(self.cell.cluster_version()) {
+            Ok(gate) => Question::Contents { gate, url, is_raw },
+            Err(_) => Question::Foreign(url),
+        };
+        match self.ask_mover(call.number, question)? {
             Some(Found::Foreign(it)) => Ok(Some(it)),
             _ => Ok(None),
         }
@@ -47,6 +53,76 @@ impl ControllerState {
         Ok(self.report_on_shipment(id))
     }
 
+    pub fn give_source_again(&mut self, call: GiveSourceAgain) -> Result<ShipmentReport, AdminError> {
+        self.gate_of_shipping()?;
+        let GiveSourceAgain { volume, mut source, target, is_forced, .. } = call;
+        let own = self.hydrations().find(|(_, job)| job.id == Some(volume));
+        let (id, job) = own.ok_or_else(|| refusal!(NoSuchShipment, "the volume is not hydrating"))?;
+        let wrong = |given: &str, why: &str| Err(refusal!(WrongSource, "{given} {why}"));
+        match (&job.source, &mut source) {
+            (Source::Backup(old), Source::Backup(new)) if old.place == new.place => {
+                self.shipping.target(&target)?;
+            }
+            (Source::Foreign(old), Source::Foreign(new)) if old.size_bytes == new.size_bytes => {
+                Location::parse(&new.url)?;
+                match old.contents.get().zip(new.contents.get()) {
+                    _ if is_forced => {}
+                    Some((known, found)) if known.agree_with(found) => new.contents = old.contents.clone(),
+                    Some(_) => return wrong(&new.url, "is not the disk that the import began with"),
+                    None => {
+                        let why = "cannot be compared, since the import began before an upgrade: give --force if it \
+                                   is the same disk";
+                        return wrong(&new.url, why);
+                    }
+                }
+            }
+            (old, new) => {
+                let why = format!(
+                    "is not the volume's source, which is {} of {} bytes",
+                    old.name(),
+                    old.size_bytes()
+                );
+                return wrong(new.name(), &why);
+            }
+        }
+        let job = Job::Hydrate(Box::new(HydrationJob { source, ..job.clone() }));
+        let record = self.shipping.record_mut(id);
+        (record.job, record.target) = (job, target);
+        self.save_shipment(id);
+        self.take_from_mover(id);
+        Ok(self.report_on_shipment(id))
+    }
+
+    /// What has held it up is forgotten.
+    fn take_from_mover(&mut self, id: ShipmentId) {
+        let super::Shipping { leases, to_lease, under_way, records, .. } = &mut self.shipping;
+        under_way.insert(id, super::Progress { done_bytes: records[&id].saved_bytes, ..Default::default() });
+        if leases.extract_if(.., |_, lease| lease.shipment == id).count() > 0 {
+            to_lease.push_front(id);
+            self.tell_movers();
+        }
+    }
+
+    /// Keeps what a mover has found out about an import's source. Returns the work for a process that takes its lease over.
+    pub(super) fn note_findings(
+        &mut self,
+        id: ShipmentId,
+        found: Option<&Contents>,
+    ) -> Option<HydrationWork> {
+        let Job::Hydrate(job) = &mut self.shipping.record_mut(id).job else { return None };
+        if let Source::Foreign(source) = &mut job.source
+            && let Some((known, found)) = source.contents.get_mut().zip(found)
+            && known != found
+            && known.agree_with(found)
+            && found.stretches.len() >= known.stretches.len()
+        {
+            known.clone_from(found);
+            self.shipping.under_way.entry(id).and_modify(|it| it.setback = None);
+            self.save_shipment(id);
+        }
+        self.work_of_hydration(id)
+    }
+
     fn hydrations(&self) -> impl Iterator<Item = (ShipmentId, &HydrationJob)> {
         self.shipping
             .under_way
@@ -57,7 +133,10 @@ impl ControllerState {
     pub(super) fn new_hydration(&self, source: Source, volume: String) -> Result<Job, AdminError> {
         self.check_can_name(&volume)?;
         if self.hydrations().count() >= MAX_HYDRATIONS {
-            return Err(refusal!(LimitReached, "{MAX_HYDRATIONS} volumes of the cell are hydrating already"));
+            return Err(refusal!(
+                LimitReached,
+                "{MAX_HYDRATIONS} volumes of the cell are hydrating already, counting deleted ones that have not been purged"
+            ));
         }
         Ok(Job::Hydrate(Box::new(HydrationJob {
             source,
@@ -98,11 +177,36 @@ impl ControllerState {
         self.volumes.get(job.id?).map(|it| &it.record).filter(|it| it.is_listed)
     }
 
+    /// Its guest may have written to it, so its shipment and its pin stay for as long as it can be brought back.
+    fn deleted_volume(&self, id: ShipmentId) -> Option<&VolumeRecord> {
+        self.deleted_volume_of(&self.shipping.records[&id])
+    }
+
+    pub(super) fn deleted_volume_of(&self, record: &ShipmentRecord) -> Option<&VolumeRecord> {
+        let volume = record.hydration_job()?.id?;
+        self.volumes.is_kept_as_deleted(volume).then(|| &self.volumes[volume].record)
+    }
+
+    pub(super) fn rest_while_deleted(&mut self, id: ShipmentId) {
+        if self.deleted_volume(id).is_some() {
+            self.take_from_mover(id);
+        }
+    }
+
+    pub(super) fn why_it_rests(&self, id: ShipmentId) -> Option<AdminError> {
+        let name = &self.deleted_volume(id).filter(|_| self.shipping.under_way.contains_key(&id))?.info.name;
+        let why = refusal!(
+            VolumeChanged,
+            "volume '{name}' has been deleted, and needs its source again if it is brought back: undelete or purge it"
+        );
+        Some(why.volume(name))
+    }
+
     pub(super) fn check_can_hydrate(&self, id: ShipmentId, age: Duration) -> Result<(), AdminError> {
         let Some(job) = self.shipping.records[&id].hydration_job() else { return Ok(()) };
         let why = match job.id {
             None if age > CREATED_WITHIN => "has not been created",
-            Some(_) if self.hydrating_volume(job).is_none() => "has been deleted",
+            Some(_) if self.hydrating_volume(job).or(self.deleted_volume(id)).is_none() => "has been deleted",
             _ => return Ok(()),
         };
         Err(refusal!(VolumeChanged, "volume '{}' {why}", job.volume).volume(&job.volume))
@@ -111,8 +215,8 @@ impl ControllerState {
     /// Its guest may have written to it, and would have errors for good wherever it has not.
     pub(super) fn check_can_cancel(&self, id: ShipmentId) -> Result<(), AdminError> {
         let volume = self.shipping.records[&id].hydration_job().and_then(|job| self.hydrating_volume(job));
-        volume.map(|it| &it.info.name).map_or(Ok(()), |name| {
-            Err(refusal!(VolumeInUse, "volume '{name}' needs this shipment: delete that instead")
+        volume.or(self.deleted_volume(id)).map(|it| &it.info.name).map_or(Ok(()), |name| {
+            Err(refusal!(VolumeInUse, "volume '{name}' needs this shipment: delete and purge that instead")
                 .volume(name))
         })
     }

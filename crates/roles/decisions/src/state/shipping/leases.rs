@@ -96,6 +96,9 @@ impl ControllerState {
             self.shipping.record_mut(id).saved_bytes = report.saved_bytes;
             self.save_shipment(id);
         }
+        if let Some(work) = self.note_findings(id, report.contents.get()) {
+            self.shipping.leases.entry(report.lease).and_modify(|it| it.work = Work::Hydrate(work));
+        }
         match &report.end {
             None => {}
             Some(Ok(())) if fills_volume => self.end_if_fenced(report.lease),
@@ -221,7 +224,7 @@ impl ControllerState {
                 // It waits for a pin's release too, so that the room is free when it ends.
                 let is_needed = others.any(|it| match &it.job {
                     Job::Delete { name: pin, .. } => pinned_by(pin) == Some(&name),
-                    _ => it.backup_name() == name,
+                    _ => it.backup_name() == name && self.deleted_volume_of(it).is_none(),
                 });
                 (!is_needed).then_some(BucketWork::Delete {
                     name,

@@ -297,6 +297,7 @@ impl ControllerState {
         let record = &self.shipping.records[&id];
         let age = now.saturating_sub(record.since);
         if record.end.is_none() {
+            self.rest_while_deleted(id);
             if let Err(why) = self.check_can_fill(id, age).and_then(|()| self.check_can_back_up(id)) {
                 self.end_shipment(id, Err(why));
             }

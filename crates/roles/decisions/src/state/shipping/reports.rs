@@ -80,7 +80,7 @@ impl ControllerState {
             done_bytes,
             total_bytes,
             setback,
-            fault: progress.and_then(|it| it.fault.clone()),
+            fault: self.why_it_rests(id).or_else(|| progress?.fault.clone()),
             end: record.end.clone(),
         }
     }

@@ -507,6 +507,7 @@ fn three_thousand_backups_that_are_due_at_once_are_made_a_few_at_a_time() {
         let assignments = rig.cell.claim_shipments(&claim).unwrap().assignments;
         assert!(rig.cell.take_effects().changes.len() <= 400);
         let done = |lease| Report {
+            contents: Default::default(),
             lease,
             done_bytes: 0,
             saved_bytes: 0,

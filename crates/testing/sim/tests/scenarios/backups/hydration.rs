@@ -22,12 +22,12 @@ fn restore(site: &Site, source: &Disk, backup: &str, name: &str) -> (Disk, Shipm
     (Disk::new(name, source.contents.borrow().clone()), shipment)
 }
 
-fn end_of(site: &Site, shipment: &Shipment) -> Result<(), ErrorCode> {
+pub fn end_of(site: &Site, shipment: &Shipment) -> Result<(), ErrorCode> {
     let end = site.client.await_shipments(vec![shipment.clone()], &|_, _| ());
     site.cluster.wait("the end", end).map(drop).map_err(|why| why.code)
 }
 
-fn await_whole(site: &Site, disk: &Disk) {
+pub fn await_whole(site: &Site, disk: &Disk) {
     let report = || {
         site.cluster.wait("a report", site.surely(async |_| site.client.volume(&(&disk.name).into()).await))
     };
@@ -35,7 +35,7 @@ fn await_whole(site: &Site, disk: &Disk) {
     site.check_holds(disk);
 }
 
-fn read(site: &Site, volume: &str, offset: u64) -> Result<Bytes, Errno> {
+pub fn read(site: &Site, volume: &str, offset: u64) -> Result<Bytes, Errno> {
     match site.cluster.wait("a read", plain_client(&site.cluster, 1, volume).read(offset, 4096)) {
         Err(ClientError::Failed { errno, .. }) => Err(errno),
         outcome => Ok(outcome.unwrap()),
@@ -313,28 +313,86 @@ fn a_cell_that_has_no_room_for_the_source_still_serves_all_of_it() {
     for at in (512..63 << 20).step_by(3 << 20) {
         assert_eq!(read(&site, "new", at as u64).unwrap(), image[at..at + 4096]);
     }
+    // Each chunk is asked for again while the cell is still refusing it.
+    let guest = plain_client(cluster, 1, "new");
+    for at in (48 << 20..64 << 20).step_by(64 << 10) {
+        assert_eq!(cluster.wait("a read", guest.read(at as u64, 4096)).unwrap(), image[at..at + 4096]);
+    }
 }
 
 #[test]
-fn an_image_that_is_replaced_or_removed_gives_errors_and_so_does_a_volume_that_was_deleted_meanwhile() {
-    let site = Site::new(0, Shape { movers: 1, keep_deleted: 3600 * SECOND, ..Shape::roomy(5) });
-    let source = site.create("disk", 40 * MIB);
-    let (Site { cluster, client }, image) = (&site, source.contents.borrow().image());
-    for (name, harm) in [("replaced", Some(vec![7; image.len()].into())), ("removed", None)] {
-        cluster.bucket.tamper("disk.raw", Some(image.clone()));
-        let shipment = cluster.wait("a start", site.import(IMAGE, name)).unwrap();
-        cluster.bucket.tamper("disk.raw", harm);
-        assert_eq!(end_of(&site, &shipment), Err(ErrorCode::WrongSource));
-        assert_eq!(read(&site, name, 39 * MIB), Err(Errno::Io));
+fn a_deleted_volume_keeps_its_backup_until_its_purge_and_goes_on_if_it_is_brought_back() {
+    let site = Site::new(0, Shape { movers: 1, keep_deleted: 86400 * SECOND, ..Shape::roomy(5) });
+    let (Site { cluster, client }, source) = (&site, site.create("disk", 40 * MIB));
+    site.scribble(&source, 20);
+    let made = back_up(&site, &source);
+    let delete = |name: &str| {
+        let (disk, shipment) = restore(&site, &source, &made.name, name);
+        cluster.process(Mover(0)).crash();
+        write(&site, &disk, 4096, 4096);
+        disk.disconnect();
         cluster.wait("a deletion", client.ensure_deleted(&name.into(), false, true, false)).unwrap();
-        cluster.wait_until("the end", || {
-            cluster.wait("a look", client.shipment(shipment.id)).unwrap().state.has_ended()
-        });
-        let undelete = weir_admin::volumes::Undelete { name: name.into(), id: None, new_name: None };
-        cluster.wait("an undeletion", client.undelete_volume(&client.new_request(), undelete)).unwrap();
-        assert_eq!(read(&site, name, 39 * MIB), Err(Errno::Io));
-        assert!(cluster.status().warns(WarningCode::RestoreFailed));
-    }
+        cluster.heal();
+        assert_eq!(end_of(&site, &shipment), Err(ErrorCode::VolumeChanged));
+        (disk, shipment)
+    };
+    let ((disk, shipment), _) = (delete("kept"), delete("purged"));
+    cluster.restart(Controller(0));
+    cluster.wait("a deletion", site.delete(&made));
+    cluster.world.run_for(400 * SECOND);
+    assert_eq!(paths_with(&site, "/pins/").len(), 2);
+    let status = cluster.status();
+    assert!(!status.warns(WarningCode::ShipmentStalled) && !status.warns(WarningCode::HydrationHeldUp));
+    let refusal = cluster.wait("a cancellation", client.cancel_shipment(shipment.id)).unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::VolumeInUse);
+
+    let undelete = weir_admin::volumes::Undelete { name: "kept".into(), id: None, new_name: None };
+    cluster.wait("an undeletion", client.undelete_volume(&client.new_request(), undelete)).unwrap();
+    cluster.wait("a read", disk.check(client.host(), 0..8 * MIB));
+    await_whole(&site, &disk);
+    let deleted = cluster.wait("a list", client.list_deleted(&[])).unwrap().items;
+    cluster.wait("a purge", client.purge_volumes(&deleted)).unwrap();
+    cluster.wait_until("the packs to go", || paths_with(&site, "/packs/").is_empty());
+}
+
+#[test]
+fn an_instant_restore_goes_on_from_another_target_that_has_its_backup() {
+    let (site, source) = with_disk(1);
+    let (Site { cluster, client }, other) = (&site, back_up(&site, &source).name);
+    let (disk, shipment, (path, pack)) = unfinished(&site, &source);
+    let moved = weir_commands::shipments::Target { name: "moved".into(), ..Site::target() };
+    cluster.wait("a target", client.add_target(moved)).unwrap();
+    let again = |backup| cluster.wait("a source", client.restore_again(&"new".into(), "moved", backup));
+    assert_eq!(again(&other).unwrap_err().code, ErrorCode::WrongSource);
+    cluster.bucket.tamper(&path, Some(pack));
+    assert_eq!(again(&shipment.name).unwrap().target, "moved");
+    await_whole(&site, &disk);
+    cluster.wait_until("the pin to go", || paths_with(&site, "/pins/").is_empty());
+}
+
+#[test]
+fn status_warns_of_damage_as_soon_as_a_guest_has_met_it() {
+    let site = Site::new(0, Shape { movers: 1, ..Shape::of_mebibytes(&[512; 5]) });
+    let (cluster, source) = (&site.cluster, site.create("disk", 1 << 40));
+    (0..2048).for_each(|nth| write(&site, &source, nth << 29, 4096));
+    let backup = back_up(&site, &source).name;
+    cluster.bucket.tamper(&paths_with(&site, &format!("/{}-", 2047 * 32)).remove(0), None);
+    let (_, shipment) = restore(&site, &source, &backup, "new");
+    assert_eq!(read(&site, "new", 2047 << 29), Err(Errno::Io));
+    assert_eq!(end_of(&site, &shipment), Err(ErrorCode::BackupDamaged));
+    assert!(cluster.status().warns(WarningCode::HydrationHeldUp));
+    assert!(cluster.wait("a look", site.client.shipment(shipment.id)).unwrap().done_bytes < 1 << 39);
+}
+
+#[test]
+#[should_panic(expected = "the write waits for a mover")]
+fn a_write_of_one_sector_needs_no_mover() {
+    let (site, source) = with_disk(1);
+    write(&site, &source, 39 * MIB, 4096);
+    let (disk, _) = restore(&site, &source, &back_up(&site, &source).name, "new");
+    site.cluster.process(Mover(0)).crash();
+    let sector = disk.write(site.client.host(), 39 * MIB..39 * MIB + 512, vec![7; 512].into(), false);
+    assert!(site.cluster.world.try_block_on(10 * SECOND, sector).is_some(), "the write waits for a mover");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod cuts;
 mod damage;
 mod erasure;
 mod hydration;
+mod imports;
 mod increments;
 mod keys;
 mod kills;
