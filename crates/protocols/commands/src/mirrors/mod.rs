@@ -18,6 +18,8 @@ use crate::settings::Settings;
 /// No more can be cut at one instant.
 pub const MAX_VOLUMES: usize = 64;
 pub const RPO_SECONDS: RangeInclusive<u32> = 5..=7 * 86_400;
+/// The own names of a mirror's snapshots begin with this.
+pub const STATE_PREFIX: &str = "mirror-";
 /// No list has more mirrors in one reply.
 pub const PER_PAGE: usize = 100;
 

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
+use weir_commands::mirrors::STATE_PREFIX;
 use weir_commands::snapshots::parse_snapshot_name;
 use weir_core::{CellId, Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
@@ -106,6 +107,15 @@ impl Export {
         let origin = origin.unwrap_or(Ipv4Addr::LOCALHOST.into());
         let is_other = host.is_some_and(|it| !it.addresses.is_empty() && !it.addresses.contains(&origin));
         if is_other { Err(OpenError::OtherHost) } else { Ok(()) }
+    }
+
+    /// Caps do not hold for movers, or a guest that writes at its cap would outrun its mirror. Their reads yield to guests'.
+    /// Without credentials, one is known only by asking for a mirror's snapshot in the background.
+    pub fn is_for_mover(&self, client: Option<&Identity>) -> bool {
+        let is_of_mirror =
+            || parse_snapshot_name(&self.info.name).is_ok_and(|(_, own)| own.starts_with(STATE_PREFIX));
+        self.is_background
+            && client.map_or_else(is_of_mirror, |it| matches!(it.role(), Role::Mover | Role::Mirror))
     }
 
     /// Whether the client has lost its right since it asked.

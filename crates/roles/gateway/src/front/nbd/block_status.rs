@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_engine::budget::MAX_SPANS;
 use weir_engine::volume::{Caller, IoError, Reply, Request};
 use weir_nbd::Context;
-use weir_wire::forward::{Operation, Payment};
+use weir_wire::forward::Operation;
 
 use super::connection::Connection;
 
@@ -24,7 +24,7 @@ pub async fn answer(
         offset,
         bytes,
         data: Bytes::new(),
-        payment: Payment::Due,
+        payment: peer.admission.payment,
     };
     let mut answers = Vec::new();
     for context in connection.dialect.contexts() {

@@ -10,6 +10,7 @@ use weir_core::Identity;
 use weir_engine::budget::{CellBudgets, InboxRoom, SharedBudget};
 use weir_host::net::Stream;
 use weir_host::{ConnectionPermit, Instant};
+use weir_wire::forward::Payment;
 use weir_wire::types::writers::ConnectionId;
 
 use super::tenure::Tenure;
@@ -31,6 +32,8 @@ pub struct Admission {
     pub(super) opened: Option<Opened>,
     pub(super) needs_attachment: bool,
     pub(super) is_background: bool,
+    /// What its NBD requests owe the volume's caps.
+    pub payment: Payment,
     pub identity: Option<Identity>,
     pub origin: Option<IpAddr>,
     pub opened_at: Instant,
@@ -98,6 +101,7 @@ pub async fn admit(
         opened: export.opened,
         needs_attachment: export.needs_attachment,
         is_background: export.is_background,
+        payment: if export.is_for_mover(stream.peer()) { Payment::Made } else { Payment::Due },
         identity: stream.peer().cloned(),
         origin: stream.origin(),
         opened_at: export.opened_at,

@@ -70,7 +70,7 @@ impl<'a> Batch<'a> {
         match &self.ready {
             Some(volume) if request.operation == Operation::Read => {
                 route.count_work(request);
-                route.host.spawn(unanswered.read(volume.clone(), request.bytes));
+                route.host.spawn(unanswered.read(volume.clone(), request.bytes, request.payment));
             }
             Some(volume) if volume.can_group(request) => {
                 route.count_work(request);
@@ -92,13 +92,13 @@ fn with_own_data(request: &Request) -> Request {
 }
 
 impl Unanswered {
-    async fn read(self, volume: Rc<Volume>, bytes: u32) {
+    async fn read(self, volume: Rc<Volume>, bytes: u32, payment: Payment) {
         let request = Request {
             operation: Operation::Read,
             offset: self.ticket.offset,
             bytes,
             data: Bytes::new(),
-            payment: Payment::Due,
+            payment,
         };
         match volume.read_unhindered(&request, &*self.reservation.session.peer, self.arrived).await {
             Err(IoError::Closed) => {
