@@ -6,6 +6,7 @@ use std::process::Stdio;
 
 use weir_commands::admin::{DrainNode, ListVolumes};
 use weir_commands::guarded::{AttachWithSeed, GrowIfUnchanged, SnapshotIfUnchanged};
+use weir_commands::shipments::{ClaimShipments, Work};
 use weir_commands::snapshots::{CloneSnapshot, CreateSnapshots, DeleteSnapshots, RollBack, RollbackTarget};
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, GrowVolume};
 use weir_core::compat::Gate;
@@ -382,4 +383,42 @@ fn a_tenant_s_admin_gets_no_setting_at_creation_that_it_may_not_change_later() {
         assert!(refusal("volume grow fast --size 2MiB").contains("may not grow"));
         cluster.run("volume grow fast --size 2MiB");
     }
+}
+
+#[test]
+fn a_closed_volume_admits_nobody_but_its_mover_even_with_the_token() {
+    let (east, west) = (start(1, "movers = 1"), start(1, "movers = 1"));
+    east.store("disk", 1, "--tenant acme");
+    // The first copy cannot end, since it never gets an answer.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (at, gateway) = (east.path("cluster"), silent.local_addr().unwrap());
+    west.run(&format!("remote add east --at {} --gateways {gateway}", at.display()));
+    west.run("mirror create disk --from east");
+    eventually("the first copy begins", || west.json("mirror list")[0]["total_bytes"] != 0);
+    west.kill(&["m0"]);
+
+    let (mover, mut export) = (User::new(&west, "mover", "own"), None);
+    let (reports, findings) = Default::default();
+    let claim =
+        ClaimShipments { gate: Gate::early(), name: "own".into(), gateway: "g0".into(), reports, findings };
+    eventually("the test is given the copy", || {
+        let orders = call(&mover, None, "c0", &claim).unwrap().ok().and_then(Result::ok).unwrap_or_default();
+        export = orders
+            .assignments
+            .into_iter()
+            .find_map(|it| if let Work::Copy(copy) = it.work { Some(copy.export) } else { None });
+        export.is_some()
+    });
+    let export = export.unwrap();
+    for (role, name) in [
+        ("tenant", "acme"),
+        ("tenant-admin", "acme"),
+        ("platform", "p"),
+        ("hypervisor", "own"),
+        ("mover", "other"),
+    ] {
+        assert!(!User::new(&west, role, name).can(&export, READ), "{role}");
+    }
+    assert!(mover.can(&export, READ));
+    assert!(items(&User::new(&west, "operator", "o").get("volumes/disk")["attachments"]).is_empty());
 }
