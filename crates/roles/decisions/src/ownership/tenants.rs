@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use weir_commands::snapshots::volume_name_of;
 use weir_commands::tenants::{Allocation, Allocations, Quotas, SetQuota, Stored, TenantQuota};
+use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_host::Instant;
 use weir_wire::AdminError;
@@ -77,6 +78,26 @@ impl Tenants {
     fn quota_to_check<'a>(&self, tenant: Option<&'a str>) -> Option<(&'a str, TenantQuota)> {
         let tenant = tenant.filter(|_| !self.has_directory)?;
         Some((tenant, *self.quotas.get(tenant)?))
+    }
+
+    /// No directory hears beforehand that standbys grow to these sizes, so each cell checks what the tenants have in it.
+    pub fn check_quota_for_standbys(
+        &self,
+        volumes: &Volumes,
+        sizes: impl Iterator<Item = (VolumeId, u64)>,
+    ) -> Result<(), AdminError> {
+        let mut growth = BTreeMap::<&str, u64>::new();
+        for (info, size_bytes) in sizes.map(|(id, size_bytes)| (&volumes[id].record.info, size_bytes)) {
+            if let Some(tenant) = info.tenant.as_deref().filter(|_| size_bytes > info.size_bytes) {
+                let sum = growth.entry(tenant).or_default();
+                *sum = sum.saturating_add(size_bytes - info.size_bytes);
+            }
+        }
+        growth.into_iter().try_for_each(|(tenant, more_bytes)| {
+            let Some(quota) = self.quotas.get(tenant) else { return Ok(()) };
+            let held = self.allocations(volumes, Some(Gate::early())).remove(tenant).unwrap_or_default();
+            quota.admit(tenant, held, Allocation::of_growth(0, more_bytes))
+        })
     }
 
     /// No directory hears of snapshots, so each cell checks what the tenants store in it.

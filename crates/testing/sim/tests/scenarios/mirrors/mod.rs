@@ -2,6 +2,7 @@
 
 mod contents;
 mod kills;
+mod limits;
 mod parts;
 mod soundness;
 

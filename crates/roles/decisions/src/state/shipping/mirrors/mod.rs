@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_commands::holds::MIRROR_HOLD;
-use weir_commands::mirrors::{MirrorId, Part, Ticket, Wish};
+use weir_commands::mirrors::{MirrorId, Part, STATE_PREFIX, Ticket, Wish};
 use weir_commands::shipments::ShipmentId;
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;
@@ -24,6 +24,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::restores::CREATED_WITHIN;
 use super::{ControllerState, SAVE_CLOCK_WITHIN, VISITS_PER_TICK};
+use crate::ownership::Action;
 use crate::records::{Key, MirrorRecord, Moment};
 
 /// A mirror that has ended tries for this long to tell the other site.
@@ -268,10 +269,15 @@ impl ControllerState {
         });
         let (gate, mut is_any_left) = (record.gate, false);
         for (snapshot, is_given, is_held) in Vec::from_iter(surplus) {
-            if is_given || !is_held && self.check_unused(&[snapshot], "").is_ok() {
+            // One whose readers have been disconnected is unused, but only the step that has done that may delete it.
+            let is_free = self
+                .check_allows(snapshot, Action::Hold)
+                .and_then(|()| self.check_unused(&[snapshot], ""))
+                .is_ok();
+            if is_given || !is_held && is_free {
                 self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, MIRROR_HOLD, false);
                 self.delete_if_free(snapshot);
-            } else {
+            } else if is_held || !self.take_from_readers_if_stalled(id, snapshot) {
                 is_any_left = true;
             }
         }
@@ -301,5 +307,5 @@ impl ControllerState {
 }
 
 fn name_of_state(ticket: Ticket) -> String {
-    format!("mirror-{:016x}", ticket.0)
+    format!("{STATE_PREFIX}{:016x}", ticket.0)
 }

@@ -98,11 +98,13 @@ impl ControllerState {
     }
 
     fn start_copies(&mut self, id: MirrorId, offer: Offer, common: Option<Ticket>) -> Result<(), AdminError> {
-        self.all_heads_of(id)?;
+        let heads = self.all_heads_of(id)?;
         let record = self.mirror(id).record.clone();
         if offer.snapshots.len() != record.members.len() {
             return Err(refusal!(MirrorConflict, "the other site has offered another number of volumes"));
         }
+        let sizes = heads.iter().zip(&offer.snapshots).map(|(&head, (it, _))| (head, it.size_bytes));
+        self.tenants.check_quota_for_standbys(&self.volumes, sizes)?;
         let start = record.points.iter().find(|it| Some(it.ticket) == common).or(record.newest());
         let shipments = Vec::from_iter(record.members.iter().map(|_| ShipmentId(self.cx.rng.random())));
         let copies = RoundCopies {

@@ -239,17 +239,39 @@ impl ControllerState {
         holds.filter(|it| it.0.contains_key(weir_commands::holds::MIRROR_HOLD)).count()
     }
 
-    /// A snapshot turns overwrites into new blocks, so a mirror that gets nowhere must not keep one while room runs out. Its next
-    /// round then reads everything.
-    fn give_up_if_stalled(&mut self, id: MirrorId) {
+    /// A snapshot turns overwrites into new blocks, so a mirror that gets nowhere must not keep one while room runs out.
+    fn must_give_room_back(&self, id: MirrorId) -> bool {
         let mirror = self.mirror(id);
-        let is_stalled = self.cx.now - mirror.progress.1.max(self.began) > STALLED_AFTER
-            && self.misses_rpo(&mirror.record);
-        if is_stalled
+        mirror.record.part == Part::Primary
+            && self.cx.now - mirror.progress.1.max(self.began) > STALLED_AFTER
+            && self.misses_rpo(&mirror.record)
             && self.space.is_about_to_refuse(&self.volumes)
-            && mirror.record.part == Part::Primary
-            && mirror.record.newest().is_some()
-        {
+    }
+
+    /// A mover that hangs is still a client of what it was reading. Returns whether the snapshot has been deleted.
+    pub(super) fn take_from_readers_if_stalled(&mut self, id: MirrorId, snapshot: VolumeId) -> bool {
+        if !self.must_give_room_back(id) || self.check_store().is_err() {
+            return false;
+        }
+        self.volumes.vacate(&mut self.cx, &mut self.sessions, &[snapshot]);
+        if !self.volumes.is_vacated(snapshot) {
+            self.shipping.mirrors.urgent.insert(id);
+            return false;
+        }
+        let gate = self.mirror(id).record.gate;
+        self.volumes.hold_for_shipment(
+            &mut self.cx,
+            gate,
+            snapshot,
+            weir_commands::holds::MIRROR_HOLD,
+            false,
+        );
+        self.delete_snapshots(&[snapshot]).is_ok()
+    }
+
+    /// The next round then reads everything.
+    fn give_up_if_stalled(&mut self, id: MirrorId) {
+        if self.must_give_room_back(id) && self.mirror(id).record.newest().is_some() {
             tracing::warn!(mirror = %id, "giving up the snapshots of a mirror that gets nowhere, since the cell needs their room");
             self.change_record(id, |it| it.points.iter_mut().for_each(|it| it.snapshots.clear()));
         }
