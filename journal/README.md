@@ -167,8 +167,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [slow-store](slow-store.md): serving while etcd takes a second for each commit
+- [states-and-actions](states-and-actions.md): how seven partial checks became one table, and what writing it showed
 - [trusted-keys](trusted-keys.md): which known holes in the keys break a promise, and what became of the leads
 - [upgrades](upgrades.md): releases that work side by side, by writing each value in the oldest format that holds it
+- [volume-numbers](volume-numbers.md): why a cell's volume numbers were widened, and not reused or saved
 - [watching](watching.md): standbys, slow disks, counting for each volume, bursts, and the trend of space
 - [without-version-9](without-version-9.md): what went when cells of version 9 did, what had to stay, and a new cell's first recorders
 - [words](words.md): the words that the code and the journal use beyond the manual's glossary, and those with two meanings
@@ -225,6 +227,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [`target add` labelled a bare mount point, and backups went to the mover's own disk](bugs/bare-mount-point-was-labelled.md)
 - [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
 - [A Connect that broke off counted as its host's goodbye](bugs/broken-connect-was-a-goodbye.md)
+- [A mirror's saved record could abort every leader](bugs/broken-mirror-record.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
 - [After a restore of the metadata, a cancellation deleted a finished backup](bugs/cancel-deleted-a-finished-backup.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
@@ -272,6 +275,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Deleting one backup destroyed another, after one failed `stat`, one 404 or a list that lagged](bugs/deletion-destroyed-another-backup.md)
 - [A refused deletion destroyed snapshots, and a purge could stop halfway](bugs/deletion-in-steps.md)
 - [The API confirmed the deletion of a snapshot that stayed (P45, P80)](bugs/deletion-of-a-renamed-snapshot.md)
+- [A client whose handshake was under way got into a demoted volume](bugs/demotion-lets-in-a-late-client.md)
 - [With several cells, a volume that exists was denied (M16)](bugs/denied-volumes.md)
 - [A purged tenant's data stayed in the bucket (C6)](bugs/departed-tenant-stayed-in-the-bucket.md)
 - [A deposed leader deleted its successor's pieces](bugs/deposed-leader-deletes.md)
@@ -295,6 +299,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A shared volume gave EIO to Linux without native multipath](bugs/eio-without-multipath.md)
 - [A backup of a lost store replaced the last good one (M8)](bugs/empty-backup.md)
 - [A tenant's empty volumes aborted every leader](bugs/empty-volumes-abort-every-leader.md)
+- [`mirror end` opened the older state, and left the newer one closed](bugs/end-beside-a-demoted-site.md)
 - [With `--size`, a disk with a signature at its end was formatted](bugs/end-beyond-size.md)
 - [A host kept the disk of an attachment that had ended](bugs/ended-attachment-keeps-disk.md)
 - [Ending a migration let a waiting guest's volume be deleted](bugs/ended-migration-gives-up-a-guest.md)
@@ -371,6 +376,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A tenant's last requests were not counted, or counted for the next](bugs/last-requests-miss-their-tenant.md)
 - [A node whose last spindle was draining still counted as room (P4, P29)](bugs/last-spindle.md)
 - [One late append used up the credit](bugs/late-append-uses-up-credit.md)
+- [A demotion that had been given up took a running guest's disk](bugs/late-demotion.md)
 - [A late spindle was given up at once if its node had a dead one](bugs/late-disk-beside-a-dead-one.md)
 - [Disks that came late turned writes into zeros (L3)](bugs/late-disks.md)
 - [After a takeover, a volume's first write waited behind the others' backlogs](bugs/late-first-write.md)
@@ -402,12 +408,14 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [With thousands of volumes, a small cell refused room that it had offered](bugs/many-volumes-lose-offered-room.md)
 - [Metadata outgrew the recorders, or took a full cell's headroom](bugs/metadata-outgrows-the-recorders.md)
 - [A migration could undo a write, or take a running guest's disk away](bugs/migration.md)
+- [Five ways in which a mirror stopped, swelled or fell behind](bugs/mirrors-at-their-limits.md)
 - [Status advised forcing a healthy guest's volume, and missed a stopped gateway](bugs/missing-gateways.md)
 - [A move built on a damaged template, and deleted the sound original](bugs/move-built-on-lost-blocks.md)
 - [A move deleted a schedule's oldest snapshot early](bugs/move-made-schedules-due.md)
 - [The move of a clone aborted the leader every 16 minutes](bugs/moved-clone-aborted-the-leader.md)
 - [A moved clone had too few copies](bugs/moved-clone-had-too-few-copies.md)
 - [A deletion took what had moved for gone](bugs/moved-taken-for-deleted.md)
+- [A tenant was shown the mover's URI, and wrote to a standby](bugs/movers-token-was-shown.md)
 - [Moves between threads stopped readers in an outage](bugs/moves-before-an-outage.md)
 - [Moves took more room than their volumes had](bugs/moves-take-more-room.md)
 - [A tenant's volume could keep a clone from moving](bugs/name-hung-a-move.md)
@@ -542,6 +550,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A very sparse volume stopped the overwrites of a full cell (P20)](bugs/sparse-volume-on-a-full-cell.md)
 - [A gateway's stale version deposed every leader](bugs/stale-gate-deposes-every-leader.md)
 - [After a failover, old data could not be read in a later outage](bugs/stale-layouts.md)
+- [A standby passed for the disk that had got its source's name](bugs/standby-under-another-disks-name.md)
+- [A standby that had lost blocks showed a lag of a second, and was promoted](bugs/standby-with-lost-blocks.md)
 - [The manual's steps for a new machine and a second site stopped halfway](bugs/steps-that-stop-halfway.md)
 - [A gateway that was stopping said that a volume did not exist](bugs/stopping-gateway-denies-volumes.md)
 - [One stray node of another cell stopped all writes and repairs (M10)](bugs/stray-node.md)
@@ -551,6 +561,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Nodes at each other's addresses were taken for one another (L2)](bugs/swapped-addresses.md)
 - [Disks that started under another name were erased (L1)](bugs/swapped-disks.md)
 - [One tenant filled the cell within its quota](bugs/tenant-fills-the-cell.md)
+- [A tenant's admin took the whole fast tier with one empty volume](bugs/tenant-takes-the-fast-tier.md)
 - [A gateway that could not start a thread panicked (G10)](bugs/thread-limit.md)
 - [Tries of one change used up its quota](bugs/tries-use-up-a-quota.md)
 - [Trims of shared blocks stopped a full cell (H3)](bugs/trims-of-shared-blocks.md)
@@ -586,6 +597,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A spindle with an unwritable part stopped its whole node (R6)](bugs/unwritable-region.md)
 - [Status called a cell whole while its recorders were not (P30)](bugs/up-before-recording.md)
 - [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
+- [Mirrors used up a cell's volume numbers](bugs/volume-numbers-run-out.md)
 - [One waiting write ended a Linux host's reads](bugs/waiting-write-ends-reads.md)
 - [What must wait for a controller](bugs/waits-in-an-outage.md)
 - [Some warnings of status reached no alert (P145)](bugs/warnings-without-alerts.md)
