@@ -53,3 +53,10 @@ The leader has it written after the target is added, and the same step serves ta
 - An object counts as missing only after eight reads.
 
 None of this has been timed.
+
+## What has been run
+
+`weir-sim sweep --buckets` ran seeds 100 to 399 on the first working build, and 400 to 1,369 on the next, and none failed. The aim was 2,000, and the time ran out. Neither build had the later rule for what a backup takes from another volume's.
+A cluster on 0.4.0 and one on this release shared a folder, and deleted and restored that one's backups in turn. The first was then upgraded, taken back, upgraded and finished. Every restore was exact, and the last deletion left no pack.
+
+The testers' scripts show each bug at 7384e329, and pass now, but for the lost cluster's pin. The new tests need the new simulated bucket, and have not been run against the old code. Nothing has been run with Swift or with real NFS.
