@@ -7,10 +7,9 @@
 
 use weir_core::{ExtentId, NodeId, Piece};
 
-use super::{Jobs, Move, Rebalancing, Repairs, Resources};
-use crate::extents::{Extents, is_open, piece_bytes};
-use crate::membership::Membership;
-use crate::space::SpaceAccounts;
+use super::making_way::is_sheltered;
+use super::{Move, Rebalancing, Repairs, Resources};
+use crate::extents::{is_open, piece_bytes};
 
 /// A piece moves only if its target has more free space than its source, by this many times the piece's size.
 const LEAST_GAP_PIECES: u64 = 4;
@@ -31,8 +30,7 @@ impl Rebalancing {
         }
         let is_due =
             env.space.is_stuck(env.cx.now, env.volumes) || (self.is_in_emergency && env.space.is_tight());
-        let trials =
-            if is_due { moves_to_try(env.nodes, env.extents, env.space, env.jobs) } else { Vec::new() };
+        let trials = if is_due { moves_to_try(env) } else { Vec::new() };
         let found = trials
             .into_iter()
             .find(|&(id, planned)| env.space.does_no_harm(env.cx.now, env.volumes, env.extents, id, planned));
@@ -44,15 +42,15 @@ impl Rebalancing {
 }
 
 /// Returns a few moves to try, from the fullest nodes to those with the most free space.
-fn moves_to_try(
-    nodes: &Membership,
-    extents: &Extents,
-    space: &SpaceAccounts,
-    jobs: &Jobs,
-) -> Vec<(ExtentId, Move)> {
+/// If trims lack room, that may be a node that runs in maintenance.
+fn moves_to_try(env: &Resources) -> Vec<(ExtentId, Move)> {
+    let (nodes, extents, space, jobs) = (env.nodes, env.extents, &*env.space, &*env.jobs);
+    let may_use_maintenance = space.trims_lack_room(env.volumes);
     let free_bytes =
         |id: NodeId| nodes[id].record.profile.usable_bytes.saturating_sub(space.map().used_bytes(id));
-    let members = nodes.iter().filter(|(_, node)| node.takes_pieces());
+    let members = nodes
+        .iter()
+        .filter(|(_, node)| node.takes_pieces() || (may_use_maintenance && node.could_take_pieces()));
     let mut fullest_first: Vec<NodeId> = members.map(|(id, _)| id).collect();
     fullest_first.sort_by_key(|&id| free_bytes(id));
 
@@ -62,6 +60,7 @@ fn moves_to_try(
         let is_apart = |&to: &NodeId| {
             let mut siblings = extent.layout.nodes().filter(|&node| node != piece.node);
             siblings.all(|sibling| nodes[sibling].domain != nodes[to].domain)
+                && (nodes[to].takes_pieces() || is_sheltered(nodes, extent))
         };
         let to = fullest_first.iter().rev().copied().find(is_apart)?;
         let gap_bytes = free_bytes(to).saturating_sub(free_bytes(piece.node));

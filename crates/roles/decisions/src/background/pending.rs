@@ -313,7 +313,7 @@ impl Repairs {
                 to.takes_pieces()
                     || (to.could_take_pieces()
                         && is_sheltered(env.nodes, extent)
-                        && self.making_way.contains(&id))
+                        && (self.making_way.contains(&id) || env.space.trims_lack_room(env.volumes)))
             };
             repair.is_optional = is_sound && repair.moves.first().is_some_and(can_take);
             if repair.is_optional {

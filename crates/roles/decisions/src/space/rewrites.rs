@@ -41,8 +41,7 @@ impl SpaceAccounts {
         let after = before.iter().map(|&node| if node == planned.piece.node { planned.to } else { node });
         let widest = Scheme::Copies(volumes.copies_in_use().max().unwrap_or_default());
         let bare_room = |space_map: &SpaceMap| space_map.bare_room_bytes(widest, &[], 0).unwrap_or(0);
-        let trims_lack_room =
-            self.deficit_bytes > 0 && bare_room(&self.map) < self.bare_room_for_trims(volumes);
+        let trims_lack_room = self.trims_lack_room(volumes);
         let space = |space_map: &SpaceMap| match trims_lack_room {
             true => (Reverse(0), bare_room(space_map)),
             false => (Reverse(space_map.deficit_bytes()), space_map.free_bytes(widest)),
@@ -59,6 +58,13 @@ impl SpaceAccounts {
         self.map.remove(after, bytes);
         self.map.add(before.iter().copied(), bytes);
         space_after >= space_before && (keeps_headroom || self.may_enter_headroom(now, volumes))
+    }
+
+    /// Whether the headroom is broken, and the bare room is too little for trims and cleaning to go on.
+    pub fn trims_lack_room(&self, volumes: &Volumes) -> bool {
+        let widest = Scheme::Copies(volumes.copies_in_use().max().unwrap_or_default());
+        self.deficit_bytes > 0
+            && self.map.bare_room_bytes(widest, &[], 0).unwrap_or(0) < self.bare_room_for_trims(volumes)
     }
 
     pub fn evaluate_stripes(&mut self, volumes: &Volumes, versions: &Versions) {
