@@ -119,6 +119,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [cleaning-at-version-10](cleaning-at-version-10.md): what frees garbage until an upgrade is finished, how a clone is flattened through its log, and what the tests of the conversion found
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [cold-reads](cold-reads.md): how a name is found in a cold extent with one call to a node, and what the first design missed
+- [garbage-in-stored-bytes](garbage-in-stored-bytes.md): how the garbage of compressed extents is bounded and counted, and what that costs
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
 - [logs-on-flash](logs-on-flash.md): why the main job's log is destaged, a profile of flushes and merges, more room for garbage, and two waits in full cells
 - [lost-slots](lost-slots.md): one bad slot stopped the repair of its extent, and a lost page of the map could never be mended
@@ -226,6 +227,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
 - [`target add` labelled a bare mount point, and backups went to the mover's own disk](bugs/bare-mount-point-was-labelled.md)
 - [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
+- [A fast writer took the whole allowance for garbage, and nobody merged](bugs/boosted-share-stalls-a-neighbour.md)
 - [A Connect that broke off counted as its host's goodbye](bugs/broken-connect-was-a-goodbye.md)
 - [A mirror's saved record could abort every leader](bugs/broken-mirror-record.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
@@ -336,6 +338,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A full storage showed as empty (P94, P96)](bugs/full-storage-shows-as-empty.md)
 - [Writes stopped if an outage began while a credit was being replaced](bugs/gap-in-credit.md)
 - [Reads stopped if an outage began during a change of recorders](bugs/gap-in-the-roll.md)
+- [Garbage was miscounted where blocks compress unequally](bugs/garbage-among-zeros.md)
 - [A gateway leaked for each request that waited for a cap, and for each snapshot that it had served (H12)](bugs/gateway-leaks.md)
 - [Any tenant could exhaust a gateway's memory (S3)](bugs/gateway-memory.md)
 - [Any tenant could stall the others on its gateway, whatever its cap (S4)](bugs/gateway-stalls.md)
@@ -406,6 +409,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Maintenance was accepted for nodes without which nothing could be saved](bugs/maintenance-of-recorders.md)
 - [After 128 starts, intact disks were said to have lost writes](bugs/many-starts.md)
 - [With thousands of volumes, a small cell refused room that it had offered](bugs/many-volumes-lose-offered-room.md)
+- [Scattered overwrites of zeros stopped a full cell](bugs/maps-outgrow-compressed-blocks.md)
 - [Metadata outgrew the recorders, or took a full cell's headroom](bugs/metadata-outgrows-the-recorders.md)
 - [A migration could undo a write, or take a running guest's disk away](bugs/migration.md)
 - [Five ways in which a mirror stopped, swelled or fell behind](bugs/mirrors-at-their-limits.md)
@@ -550,6 +554,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A very sparse volume stopped the overwrites of a full cell (P20)](bugs/sparse-volume-on-a-full-cell.md)
 - [A gateway's stale version deposed every leader](bugs/stale-gate-deposes-every-leader.md)
 - [After a failover, old data could not be read in a later outage](bugs/stale-layouts.md)
+- [Stale summaries counted as live for good](bugs/stale-summaries.md)
 - [A standby passed for the disk that had got its source's name](bugs/standby-under-another-disks-name.md)
 - [A standby that had lost blocks showed a lag of a second, and was promoted](bugs/standby-with-lost-blocks.md)
 - [The manual's steps for a new machine and a second site stopped halfway](bugs/steps-that-stop-halfway.md)
@@ -566,6 +571,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Tries of one change used up its quota](bugs/tries-use-up-a-quota.md)
 - [Trims of shared blocks stopped a full cell (H3)](bugs/trims-of-shared-blocks.md)
 - [After scattered trims, a takeover took up to 20 s (G5)](bugs/trims-slow-a-takeover.md)
+- [Trims were refused although a node in maintenance had room](bugs/trims-starve-beside-a-node-in-maintenance.md)
 - [Trims of shared blocks took the room of every overwrite (P20)](bugs/trims-take-room-of-overwrites.md)
 - [Trying an older backup deleted what a later one needed (P49)](bugs/trying-a-backup.md)
 - [A node that an old store had turned away never offered its disks again](bugs/turned-away-by-an-old-store.md)

@@ -169,7 +169,7 @@ The first table is from an earlier simulator, which is not kept. It shared one a
 A head folds the births of each run that it sees, once no other extent is left among them. Runs are never split, so the live bytes of any later run are a sum of rows, even in a snapshot's old summary.
 No extent within a fold is ever deleted by its count.
 
-**A run's garbage** is its stored bytes times the share of its `plain_bytes` that is not live. For a run of several extents, the planner needs that for each. Its owner adds up what dies in each,
+**A run's garbage** was at first, [and wrongly](garbage-in-stored-bytes.md), its stored bytes times the share of its `plain_bytes` that is not live. For a run of several extents, the planner needs that for each. Its owner adds up what dies in each,
 and spreads the rest over those that it has not counted. A merge counts its sources before it reads their data, and gives up if it finds under half of what was expected. These estimates are in memory, and only guide the planner.
 
 **The allowance** is the cell's, in stored bytes. A version that has less garbage than its share leaves the rest to the others. Snapshots get shares like heads.

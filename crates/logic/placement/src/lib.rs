@@ -38,7 +38,9 @@ pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, PieceMove};
 pub use repair::{Damage, Leave, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
 pub use request::{Mode, ProtectedScheme, Request};
-pub use reserves::{OWN_MAP_BYTES, Reserves, less_block_maps, less_copied_leaves, shared_trim_bytes};
+pub use reserves::{
+    LEAF_ENTRY_BYTES, OWN_MAP_BYTES, Reserves, less_block_maps, less_copied_leaves, shared_trim_bytes,
+};
 pub use shares::Share;
 pub use space::Breakdown;
 pub use space_map::{Availability, Narrowing, NodeSpec, Nodes, SpaceMap, Tables};

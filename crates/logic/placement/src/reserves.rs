@@ -20,7 +20,7 @@ pub fn less_block_maps(bytes: u64) -> u64 {
 }
 
 /// A leaf of a block map has 256 entries, and each takes about this much if the blocks were written at random.
-const LEAF_ENTRY_BYTES: u64 = 6;
+pub const LEAF_ENTRY_BYTES: u64 = 6;
 const LEAF_BYTES: u64 = 256 * LEAF_ENTRY_BYTES;
 
 /// The part of some room for blocks that is left if writes also copy the leaves that volumes share with snapshots.

@@ -56,6 +56,8 @@ pub struct ExtentTotals {
     /// The slots of the cold extents, and how many they would be if nothing were compressed.
     pub cold_slots: u64,
     pub cold_plain_slots: u64,
+    /// The pages of their indexes, but for the first of each and for the twins.
+    pub further_index_slots: u64,
 }
 
 impl ExtentTotals {
@@ -79,6 +81,7 @@ impl ExtentTotals {
             cold_slots,
             // No extent has more entries than a `u32` counts, whatever its owner has said.
             cold_plain_slots: plain_slots.min(u32::MAX.into()).max(cold_slots),
+            further_index_slots: extent.contents().map_or(0, |it| it.shape.index_slots().len() as u64 - 1),
         }
     }
 
@@ -94,6 +97,7 @@ impl ExtentTotals {
         change(&mut self.cold_extents, other.cold_extents);
         change(&mut self.cold_slots, other.cold_slots);
         change(&mut self.cold_plain_slots, other.cold_plain_slots);
+        change(&mut self.further_index_slots, other.further_index_slots);
     }
 
     /// Returns the slots of the sealed extents that are not cold.

@@ -105,7 +105,7 @@ pub struct Owner<'a> {
 impl Owner<'_> {
     /// Three changes: an extent is opened, sealed and deleted. Returns how long the opening took.
     pub async fn churn(&mut self) -> Result<Duration> {
-        let (rig, volume, epoch, garbage) = (self.rig, self.volume, self.epoch, Garbage(0));
+        let (rig, volume, epoch, garbage) = (self.rig, self.volume, self.epoch, Garbage::exactly(0));
         let started = rig.host.now();
         let extent = loop {
             self.next.0 += 1;
@@ -150,7 +150,7 @@ impl Owner<'_> {
             serial,
             checkpoint,
             delete,
-            garbage: Garbage(0),
+            garbage: Garbage::exactly(0),
             stored_bytes: 0,
             holding: Default::default(),
         };

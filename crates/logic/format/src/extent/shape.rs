@@ -50,6 +50,11 @@ impl Shape {
         self.twinned().contains(&slot).then(|| slot + self.distance())
     }
 
+    /// Returns how many slots have nothing but summaries, besides their twins. The first entry of those may share one with others.
+    pub fn summary_slots(self) -> u32 {
+        (self.index_from - self.twinned_from).saturating_sub(1)
+    }
+
     pub fn index_slots(self) -> Range<u32> {
         self.index_from..self.index_from + self.index_pages
     }

@@ -30,6 +30,12 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("client_written_bytes", "gateway", "Bytes written to volumes."),
     ("cleaned_bytes", "gateway", "Live bytes that merges have moved."),
     ("flushed_bytes", "gateway", "Live bytes that flushes have moved out of the log."),
+    (
+        "counted_entries",
+        "gateway",
+        "Compressed blocks and pages that were looked up only to measure garbage.",
+    ),
+    ("counted_index_bytes", "gateway", "Bytes of the indexes that were gone through for that."),
     ("decoded_reads", "gateway", "Reads that were decoded from other pieces of a stripe."),
     ("filled_out_blocks", "gateway", "Partly written blocks that were completed in the background."),
     (

@@ -181,9 +181,52 @@ impl Cursor {
     }
 }
 
-/// The raw bytes in a volume's sealed extents that cleaning would give back.
+/// The raw bytes in a volume's sealed extents that cleaning is sure to give back, and what is known besides if any are compressed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Garbage(pub u64);
+pub struct Garbage(pub u64, pub Added<12, Compressed>);
+
+/// What an owner knows of its garbage besides the certain part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compressed {
+    /// There may be so many more raw bytes of garbage. An owner finds out if the cell is short of room.
+    pub doubtful_bytes: u64,
+    /// How many more bytes they would take in one copy, if they were not compressed.
+    pub saved_bytes: u64,
+}
+
+impl Garbage {
+    pub fn exactly(bytes: u64) -> Self {
+        Self(bytes, Added::default())
+    }
+
+    pub fn doubtful_bytes(self) -> u64 {
+        self.1.get().map_or(0, |it| it.doubtful_bytes)
+    }
+
+    pub fn most_bytes(self) -> u64 {
+        self.0.saturating_add(self.doubtful_bytes())
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        let (Self(bytes, first), Self(more, second)) =
+            if self.1.get().is_some() { (self, other) } else { (other, self) };
+        let second = second.get().copied().unwrap_or_default();
+        let sum = |first: Compressed| Compressed {
+            doubtful_bytes: first.doubtful_bytes.saturating_add(second.doubtful_bytes),
+            saved_bytes: first.saved_bytes.saturating_add(second.saved_bytes),
+        };
+        Self(bytes.saturating_add(more), first.map(sum))
+    }
+
+    /// Returns as much of it as extents of so many raw bytes can hold.
+    pub fn within(self, raw_bytes: u64) -> Self {
+        let bytes = self.0.min(raw_bytes);
+        Self(
+            bytes,
+            self.1.map(|it| Compressed { doubtful_bytes: it.doubtful_bytes.min(raw_bytes - bytes), ..it }),
+        )
+    }
+}
 
 /// The reply to [`Renew`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -70,4 +70,6 @@ counters! {
     refused_writes,
     extents_opened_on_credit,
     flushed_bytes,
+    counted_entries,
+    counted_index_bytes,
 }

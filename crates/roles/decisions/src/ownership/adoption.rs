@@ -78,7 +78,7 @@ impl Volumes {
                 offered += 1;
                 continue;
             }
-            let has_no_work = volume.kept.open_extents == 0 && volume.record.garbage.0 == 0;
+            let has_no_work = volume.kept.open_extents == 0 && volume.record.garbage.most_bytes() == 0;
             if is_owned || has_no_work || volume.record.is_remains() {
                 continue;
             }
@@ -125,7 +125,8 @@ impl Volumes {
         }
         self.next_reminder = cx.now + GARBAGE_OFFER_AGAIN_AFTER;
         let records = self.all.values().map(|volume| &volume.record);
-        let with_garbage = records.filter(|record| record.garbage.0 > 0).map(|record| record.info.clone());
+        let with_garbage =
+            records.filter(|record| record.garbage.most_bytes() > 0).map(|record| record.info.clone());
         for info in with_garbage.collect::<Vec<_>>() {
             sessions.tell_owner(cx, self, info.id, Notification::Adopt(info));
         }
@@ -133,13 +134,15 @@ impl Volumes {
 }
 
 fn needs_owner(now: Instant, space: Space, is_repairing: bool, volume: &Volume, weight: f32) -> bool {
-    let garbage_share = volume.record.garbage.0 as f32 / volume.live_raw_bytes().max(1) as f32;
+    let garbage_share = volume.record.garbage.most_bytes() as f32 / volume.live_raw_bytes().max(1) as f32;
     let is_rested = volume.last_offered.is_none_or(|at| now - at >= GARBAGE_OFFER_AGAIN_AFTER);
     let most = if volume.record.info.is_snapshot { Space::MOST_ALLOWANCE_OF_SNAPSHOTS } else { f32::MAX };
     let is_overrun = is_rested && garbage_share > most.min(space.garbage_allowance * weight);
     match volume.record.info.is_snapshot {
         true => {
-            garbage_share > THINNEST_GARBAGE_SHARE && (space.under_pressure || (is_overrun && !is_repairing))
+            let is_worth_it =
+                garbage_share > THINNEST_GARBAGE_SHARE || volume.record.garbage.doubtful_bytes() > 0;
+            is_worth_it && (space.under_pressure || (is_overrun && !is_repairing))
         }
         false => volume.kept.open_extents > 0 || space.under_pressure || is_overrun,
     }

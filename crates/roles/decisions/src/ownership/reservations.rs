@@ -105,7 +105,11 @@ impl Volume {
 
     /// Returns about how many more slots its live data would take if nothing were compressed.
     pub fn saved_slots(&self) -> u64 {
-        share_of(self.kept.plain_slots() - self.kept.slots, self.live_raw_bytes(), self.kept.raw_bytes)
+        let slots = self.kept.plain_slots() - self.kept.slots;
+        match self.record.garbage.1.get() {
+            Some(dead) => slots.saturating_sub(dead.saved_bytes / BLOCK_BYTES as u64),
+            None => share_of(slots, self.live_raw_bytes(), self.kept.raw_bytes),
+        }
     }
 
     pub fn compression(&self) -> Compression {
@@ -116,6 +120,21 @@ impl Volume {
 
     pub fn live_slots(&self) -> u64 {
         share_of(self.kept.slots, self.live_raw_bytes(), self.kept.raw_bytes)
+    }
+
+    /// Returns the part of those that is live whatever garbage has yet to be counted.
+    pub fn surely_live_slots(&self) -> u64 {
+        let raw_bytes = self.kept.raw_bytes;
+        share_of(self.kept.slots, raw_bytes.saturating_sub(self.record.garbage.most_bytes()), raw_bytes)
+    }
+
+    /// Returns about how many pages its live blocks take in indexes, besides the first of each and the twins.
+    pub fn live_index_slots(&self) -> u64 {
+        share_of(
+            self.kept.further_index_slots,
+            self.live_slots() + self.saved_slots(),
+            self.kept.plain_slots(),
+        )
     }
 
     fn copies(&self) -> u8 {

@@ -48,6 +48,8 @@ pub struct Volumes {
     pub(super) garbage_bytes: u64,
     /// The part of it that snapshots keep, or are about to.
     frozen_garbage_bytes: u64,
+    /// There may be so much more garbage than is certain.
+    doubtful_garbage_bytes: u64,
     /// The volumes of which snapshots have been ordered.
     being_cut: BTreeSet<VolumeId>,
     /// How many fencing tokens have been given out in this term.
@@ -282,6 +284,10 @@ impl Volumes {
         self.garbage_bytes
     }
 
+    pub fn doubtful_garbage_bytes(&self) -> u64 {
+        self.doubtful_garbage_bytes
+    }
+
     pub fn frozen_garbage_bytes(&self) -> u64 {
         self.frozen_garbage_bytes
     }
@@ -337,7 +343,7 @@ impl Volumes {
         let freed_bytes = raw_bytes_before - volume.kept.raw_bytes;
         // Some is left, so that the snapshot is adopted again if its owner dies before it has finished.
         let left_bytes = volume.record.garbage.0.saturating_sub(freed_bytes).max(1);
-        self.set_garbage(keeper, Garbage(left_bytes.min(volume.record.garbage.0)));
+        self.set_garbage(keeper, Garbage(left_bytes.min(volume.record.garbage.0), volume.record.garbage.1));
     }
 
     pub fn find_volumes(&self, names: &[String]) -> Result<Vec<VolumeId>, AdminError> {
@@ -364,7 +370,7 @@ impl Volumes {
 
     /// The volume must not be listed, and must keep nothing.
     pub fn remove_volume(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
-        self.set_garbage(id, Garbage(0));
+        self.set_garbage(id, Garbage::exactly(0));
         self.take_from_owner(cx, sessions, id);
         self.forget_eviction(id);
         self.scheduled.remove(&id);
@@ -384,6 +390,7 @@ impl Volumes {
 
         *self.policies.entry(record.info.policy).or_default() += 1;
         self.garbage_bytes += record.garbage.0;
+        self.doubtful_garbage_bytes += record.garbage.doubtful_bytes();
         self.frozen_garbage_bytes += if record.info.is_snapshot { record.garbage.0 } else { 0 };
         self.with_unexamined_summary.insert(id);
         self.scheduled.extend(record.schedules.get().map(|_| id));
@@ -433,23 +440,25 @@ impl Volumes {
         id: VolumeId,
         raw_bytes_before: u64,
     ) {
-        let (Garbage(bytes), raw_bytes) = (self[id].record.garbage, self[id].kept.raw_bytes);
+        let (Garbage(bytes, compressed), raw_bytes) = (self[id].record.garbage, self[id].kept.raw_bytes);
         if bytes > 0 && raw_bytes < raw_bytes_before && self.live_owner_of(cx.now, sessions, id).is_none() {
-            self.set_garbage(id, Garbage(share_of(bytes, raw_bytes, raw_bytes_before)));
+            self.set_garbage(id, Garbage(share_of(bytes, raw_bytes, raw_bytes_before), compressed));
             self.save_volume(cx, id);
         }
     }
 
     pub fn set_garbage(&mut self, id: VolumeId, garbage: Garbage) {
         let volume = self.volume_mut(id);
-        // The owner's figure may be from before extents were encoded or deleted. It only steers cleaning.
-        let garbage = Garbage(garbage.0.min(volume.kept.raw_bytes));
+        // The owner's figure may be from before extents were encoded or deleted.
+        let garbage = garbage.within(volume.kept.raw_bytes);
         let before = std::mem::replace(&mut volume.record.garbage, garbage);
         // Garbage comes to a snapshot when its parent goes, and costs as much to free as if it had been written over.
         if volume.record.info.is_snapshot {
             volume.recently_written_bytes += garbage.0.saturating_sub(before.0);
         }
         self.garbage_bytes = self.garbage_bytes - before.0 + garbage.0;
+        self.doubtful_garbage_bytes =
+            self.doubtful_garbage_bytes - before.doubtful_bytes() + garbage.doubtful_bytes();
         if self.is_garbage_frozen(id) {
             self.frozen_garbage_bytes = self.frozen_garbage_bytes - before.0 + garbage.0;
         }

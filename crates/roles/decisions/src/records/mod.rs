@@ -319,7 +319,7 @@ impl VolumeRecord {
             next_extent: ExtentNumber(1),
             committed: None,
             checkpoint: Vec::new(),
-            garbage: Garbage(0),
+            garbage: Garbage::exactly(0),
             stored_bytes: 0,
             holding: Holding::default(),
             is_listed: true,

@@ -122,6 +122,7 @@ impl SpaceAccounts {
         let sums = self.settle_sums(volumes);
         self.keep_room_for_trims(&sums);
         let unshared = Unshared { all: sums.get(Sum::Unshared), written: sums.get(Sum::UnsharedAndWritten) };
+        self.shrinking_log_bytes = sums.get(Sum::ShrinkingLogBytes);
         let written = sums.get(Sum::Written) as usize;
         for level in &mut self.levels {
             level.keep_room_for_uncleaned(volumes.heads(), unshared);
@@ -168,8 +169,13 @@ impl SpaceAccounts {
         if self.changed_bytes > margin_bytes.unwrap_or(0) / 4 {
             self.read_levels();
         }
+        let is_ample = |level: &Level| level.free_bytes > level.new_data_floor_bytes();
+        self.unhelpful_free_bytes = match self.pending_free_bytes == 0 || self.levels.iter().all(is_ample) {
+            true => 0,
+            false => self.pending_frees_that_may_not_help(nodes),
+        };
         for (index, copies) in Policy::COPIES.into_iter().enumerate() {
-            self.levels[index] = self.updated_level(backlog, cx.now, nodes, volumes, extents, copies);
+            self.levels[index] = self.updated_level(backlog, cx.now, volumes, extents, copies);
         }
 
         if let Some(&wider) = self.wider_level(volumes, Policy::COPIES[0]) {
@@ -273,6 +279,17 @@ impl SpaceAccounts {
         self.returning_bytes(volumes) - if self.has_runs() { 0 } else { volumes.frozen_garbage_bytes() }
     }
 
+    /// Returns what a level's free bytes are sure to rise to. Writes are admitted and room is promised against this alone.
+    pub(super) fn sure_room_bytes(&self, volumes: &Volumes, copies: u8) -> u64 {
+        self.level(copies).free_bytes
+            + (self.sure_bytes(volumes) - self.unhelpful_bytes()) / u64::from(copies)
+    }
+
+    /// Some of the frees may have been confirmed since they were looked at.
+    fn unhelpful_bytes(&self) -> u64 {
+        self.unhelpful_free_bytes.min(self.pending_free_bytes - self.written_off_bytes)
+    }
+
     pub(super) fn has_runs(&self) -> bool {
         Gate::<11>::open(self.settings.cluster_version).is_ok()
     }
@@ -296,7 +313,6 @@ impl SpaceAccounts {
         &self,
         backlog: Backlog,
         now: Instant,
-        nodes: &Membership,
         volumes: &Volumes,
         extents: &Extents,
         copies: u8,
@@ -313,16 +329,15 @@ impl SpaceAccounts {
         let returning_bytes =
             if backlog.degraded_bytes > 0 { sure_bytes } else { self.returning_bytes(volumes) };
         let likely_bytes = returning_bytes + extents.open_raw_bytes();
-        let hoped_for_bytes =
-            self.returning_bytes(volumes) + extents.open_raw_bytes() + backlog.encoding_gain_bytes;
+        // Garbage that is in doubt admits no write. But none is refused before its owners have been pressed to count it.
+        let doubtful_bytes = volumes.doubtful_garbage_bytes();
+        let hoped_for_bytes = self.returning_bytes(volumes)
+            + doubtful_bytes
+            + extents.open_raw_bytes()
+            + backlog.encoding_gain_bytes;
         let with = |raw_bytes: u64| level.free_bytes + raw_bytes / u64::from(copies);
-        let is_ample = level.free_bytes > level.new_data_floor_bytes();
-        let useless_bytes = if is_ample || self.pending_free_bytes == 0 {
-            0
-        } else {
-            self.pending_frees_that_may_not_help(nodes)
-        };
-        level.has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
+        let sure_room_bytes = self.sure_room_bytes(volumes, copies);
+        level.has_room_to_overwrite = sure_room_bytes > level.overwrite_floor_bytes();
         level.is_down_to_promises =
             with(hoped_for_bytes - extents.open_raw_bytes()) <= level.promised_floor_bytes();
         level.reserved_room_wanted_since.take_if(|_| level.has_room_to_overwrite);
@@ -344,19 +359,29 @@ impl SpaceAccounts {
         let has_given_up = level.has_stalled_for(TIMEOUT_WHILE_RECOVERING, now);
         // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
         if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
-            let will_have_room = with(returning_bytes - useless_bytes) > level.new_data_floor_bytes();
-            let may_grow = will_have_room && with(sure_bytes - useless_bytes) > level.sure_floor_bytes();
+            let will_have_room =
+                with(returning_bytes - self.unhelpful_bytes()) > level.new_data_floor_bytes();
+            let may_grow = will_have_room && sure_room_bytes > level.sure_floor_bytes();
             let fits_once_striped = backlog.encoding_gain_bytes > 0
                 && with(likely_bytes + backlog.encoding_gain_bytes) > level.new_data_floor_bytes();
             let fits_once_moved = self.rebalancing_gain_bytes > 0
                 && with(likely_bytes) + self.rebalancing_gain_bytes > level.new_data_floor_bytes();
+            let possible_bytes = doubtful_bytes + self.shrinking_log_bytes;
+            let may_fit = possible_bytes > 0
+                && with(likely_bytes + backlog.encoding_gain_bytes + possible_bytes)
+                    > level.new_data_floor_bytes();
             level.is_being_striped = backlog.encoding_gain_bytes > 0 && backlog.is_encoding_likely;
             level.awaits_rewrites = !may_grow
-                && (will_have_room || fits_once_moved || (fits_once_striped && level.is_being_striped));
+                && (will_have_room
+                    || may_fit
+                    || fits_once_moved
+                    || (fits_once_striped && level.is_being_striped));
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
-            level.could_grow =
-                fits_once_striped || fits_once_moved || with(likely_bytes) > level.new_data_floor_bytes();
+            level.could_grow = fits_once_striped
+                || may_fit
+                || fits_once_moved
+                || with(likely_bytes) > level.new_data_floor_bytes();
             if self.is_metadata_full {
                 level.write_admission = WriteAdmission::Overwrites;
                 (level.could_grow, level.awaits_rewrites) = (false, false);

@@ -53,6 +53,8 @@ pub struct Level {
     pub(super) bare_room_bytes: Option<u64>,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
+    /// The part of the GC reserve that has been added for unusually long checkpoints.
+    long_checkpoint_bytes: u64,
     /// The size of a largest extent.
     pub(super) extent_bytes: u64,
     /// The size of the largest victim that a cleaner can have.
@@ -97,7 +99,7 @@ pub struct Level {
     pub(super) fault_at: Option<Instant>,
     /// Whether new blocks would be admitted if all the room in open extents turned out to be unwritten.
     pub(super) could_grow: bool,
-    /// Whether they will be admitted once the garbage of snapshots has been freed, or extents have been striped or moved.
+    /// Whether they will be admitted once the garbage of snapshots has been freed, or extents have been counted, compressed, striped or moved.
     pub(super) awaits_rewrites: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
     pub(super) growth_wanted_since: Option<Instant>,
@@ -119,6 +121,7 @@ impl Default for Level {
             bare_room_bytes: None,
             growth_bytes: 0,
             gc_bytes: 0,
+            long_checkpoint_bytes: 0,
             extent_bytes: 0,
             victim_bytes: 0,
             asked_checkpoint_bytes: 0,
@@ -171,6 +174,18 @@ impl Level {
         self.overhead_bytes = beyond(unshared.all * OWN_MAP_BYTES) - self.own_map_bytes + held_bytes;
     }
 
+    /// Nothing is freed without a checkpoint, so overwrites must leave that room too. New data has left it, unless the
+    /// cell was filled by an earlier release. So overwrites keep half of their own in any case.
+    pub(super) fn keep_room_for_checkpoints(&mut self, bytes: u64) {
+        let usual_bytes = self.usual_gc_bytes();
+        self.long_checkpoint_bytes = bytes.min((self.growth_bytes - usual_bytes) / 2);
+        self.gc_bytes = usual_bytes + self.long_checkpoint_bytes;
+    }
+
+    fn usual_gc_bytes(&self) -> u64 {
+        self.gc_bytes - self.long_checkpoint_bytes
+    }
+
     pub(super) fn keep_entries_for(&mut self, written_volumes: usize, bytes_per_entry: u64) {
         self.kept_entry_bytes = written_volumes as u64 * ENTRIES_TO_OVERWRITE * bytes_per_entry;
     }
@@ -197,13 +212,13 @@ impl Level {
 
     /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
     pub fn last_bytes(&self) -> u64 {
-        (self.victim_bytes + self.checkpoint_bytes()).clamp(self.gc_bytes / 2, self.gc_bytes)
+        (self.victim_bytes + self.checkpoint_bytes()).clamp(self.usual_gc_bytes() / 2, self.usual_gc_bytes())
     }
 
     /// Returns the free bytes by which writers go. The GC reserve is there for outputs, so those that fit above the last reserve
     /// count as lying in it.
     pub(super) fn free_bytes_for_writers(&self) -> u64 {
-        self.free_bytes + self.building_bytes.min((self.gc_bytes - self.last_bytes()) / 4 * 3)
+        self.free_bytes + self.building_bytes.min((self.usual_gc_bytes() - self.last_bytes()) / 4 * 3)
     }
 
     /// Returns the level as it is for one opening, which gets an extent only if the room for its checkpoint is left too.
@@ -212,13 +227,14 @@ impl Level {
         // A checkpoint may take two extents, and each piece takes a page besides its slots.
         let asked_bytes =
             open.checkpoint_slots.get().map_or(0, |&slots| slot::bytes_of(slots.saturating_add(2)));
-        Self { asked_checkpoint_bytes: asked_bytes.min(self.gc_bytes / 2), ..self }
+        Self { asked_checkpoint_bytes: asked_bytes.min(self.usual_gc_bytes() / 2), ..self }
     }
 
     /// Returns the part of the last reserve that is kept for the checkpoint, without which nothing is ever freed. It is
     /// never less than a share of the reserve, for other volumes and for gateways that do not say what they need.
     pub(super) fn checkpoint_bytes(&self) -> u64 {
-        (self.gc_bytes / 8 + OWN_MAP_BYTES).min(self.gc_bytes / 4).max(self.asked_checkpoint_bytes)
+        let gc_bytes = self.usual_gc_bytes();
+        (gc_bytes / 8 + OWN_MAP_BYTES).min(gc_bytes / 4).max(self.asked_checkpoint_bytes)
     }
 
     /// Returns the same for a cell whose headroom is broken.
@@ -321,6 +337,7 @@ impl Level {
     pub(super) fn set_reserves(&mut self, reserves: &Reserves, copies: u8) {
         self.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
         self.gc_bytes = reserves.gc_bytes(Scheme::Copies(copies)).min(self.growth_bytes);
+        self.long_checkpoint_bytes = 0;
     }
 
     /// Returns the free bytes that new data and snapshots must leave even if no snapshot's garbage is ever freed.

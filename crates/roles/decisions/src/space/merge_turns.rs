@@ -86,7 +86,7 @@ mod tests {
                 least_slots: 30,
                 worth,
                 avoid: Vec::new(),
-                garbage: Garbage(0),
+                garbage: Garbage::exactly(0),
             };
             let load = MergeLoad { spindles: 8, open_pieces, width: 6, is_affordable: false };
             turns.take(Instant(0) + Duration::from_millis(millis), &call, load)

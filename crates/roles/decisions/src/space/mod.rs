@@ -103,6 +103,10 @@ pub struct SpaceAccounts {
     building_bytes: u64,
     /// The raw bytes of open extents that trims of shared blocks may be about to take for good.
     begun_trim_bytes: u64,
+    /// See [`Sum::ShrinkingLogBytes`].
+    shrinking_log_bytes: u64,
+    /// The pending frees that would raise no level, as of the last decision on admission.
+    unhelpful_free_bytes: u64,
     /// The free bytes that the rebalancing which is under way will add.
     rebalancing_gain_bytes: u64,
     /// The policies in use whose stripes would gain nothing on the present members.
@@ -146,6 +150,8 @@ impl SpaceAccounts {
             long_trial: None,
             late_nodes: Vec::new(),
             begun_trim_bytes: 0,
+            shrinking_log_bytes: 0,
+            unhelpful_free_bytes: 0,
             rebalancing_gain_bytes: 0,
             useless_stripes: BTreeMap::new(),
             summary: Space {

@@ -20,6 +20,7 @@ impl SpaceAccounts {
             level.flattening_bytes = sums.get(Sum::FlatteningBytes) / copies;
             level.unstriping_bytes = sums.get(Sum::UnstripingBytes) / copies;
             level.index_bytes = sums.get(Sum::IndexBytes) / copies;
+            level.keep_room_for_checkpoints(sums.get(Sum::CheckpointBytes));
         }
     }
 
@@ -40,8 +41,7 @@ impl SpaceAccounts {
         volumes.copies_in_use().any(|copies| {
             let level = self.level(copies);
             let floor_bytes = level.promised_floor_bytes() - level.flattening_bytes;
-            level.flattening_bytes > 0
-                && level.free_bytes + self.sure_bytes(volumes) / u64::from(copies) <= floor_bytes
+            level.flattening_bytes > 0 && self.sure_room_bytes(volumes, copies) <= floor_bytes
         })
     }
 
@@ -49,6 +49,7 @@ impl SpaceAccounts {
     /// flattened, nobody is waiting for that, so it does not count on garbage that has yet to come back.
     pub(super) fn room_to_copy_out(&self, volumes: &Volumes, volume: &Volume) -> u64 {
         let copies = volume.record.info.policy.copies();
+        let sure_room_bytes = self.sure_room_bytes(volumes, copies);
         let (level, copies) = (self.level(copies), u64::from(copies));
         if !volume.record.info.is_flattening {
             return level.free_bytes.saturating_sub(level.new_data_floor_bytes());
@@ -57,7 +58,7 @@ impl SpaceAccounts {
             level.flattening_bytes + volume.flattening_bytes().min(volume.unused_reserved_bytes()) / copies;
         let floor_bytes =
             level.promised_floor_bytes().saturating_sub(own_bytes).max(level.overwrite_floor_bytes());
-        let room_bytes = (level.free_bytes + self.sure_bytes(volumes) / copies).saturating_sub(floor_bytes);
+        let room_bytes = sure_room_bytes.saturating_sub(floor_bytes);
         room_bytes.min(level.free_bytes.saturating_sub(level.gc_bytes))
     }
 }

@@ -39,7 +39,7 @@ impl SpaceAccounts {
     pub fn has_room_to_reserve(&self, volumes: &Volumes, raw_bytes: u64) -> bool {
         let has_room = |copies: u8| {
             let level = self.level(copies);
-            let room_bytes = level.free_bytes + self.sure_bytes(volumes) / u64::from(copies);
+            let room_bytes = self.sure_room_bytes(volumes, copies);
             !level.is_short()
                 && room_bytes.saturating_sub(level.new_data_floor_bytes())
                     >= self.with_indexes(copies, raw_bytes) / u64::from(copies)

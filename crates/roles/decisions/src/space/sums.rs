@@ -3,11 +3,12 @@
 //! Each volume's part is remembered, and is worked out again when the table lists that volume as changed.
 
 use rustc_hash::FxHashMap;
+use weir_core::slot::SLOT_BYTES;
 use weir_core::{FlashClass, Policy, Scheme, VolumeId};
 use weir_placement::{NoGain, stripe_gain};
 
 use super::SpaceAccounts;
-use super::indexes::{lacking_index_bytes, with_share};
+use super::indexes::{lacking_index_bytes, lacking_map_bytes, unusual_checkpoint_bytes, with_share};
 use super::shared_trims::{begun_bytes_of, trim_bytes_of};
 use crate::ownership::{Volume, Volumes};
 
@@ -25,8 +26,12 @@ pub enum Sum {
     /// Those of a snapshot count too, since they pass to a volume when it is deleted. Stripes that have too few failure domains
     /// are left to [narrowing](super::narrowing).
     UnstripingBytes,
-    /// The raw bytes that indexes may yet take for the data that is stored.
+    /// The raw bytes that indexes and maps may yet take for the data that is stored.
     IndexBytes,
+    /// The part of those that is for checkpoints, in one copy.
+    CheckpointBytes,
+    /// The raw bytes in the sealed logs of volumes whose data compresses. Their flushes may free any part of that.
+    ShrinkingLogBytes,
     /// What listed volumes share with snapshots, what they have by themselves, and what they could still get.
     InheritedBytes,
     OwnBytes,
@@ -83,7 +88,15 @@ fn part_of(volume: &Volume, terms: &[Terms]) -> Part {
     let mut set = |sum: Sum, value: u64| part[sum as usize] = value;
 
     set(Sum::UnstripingBytes, if terms.is_too_skewed { volume.unstriping_bytes(copies) } else { 0 });
-    set(Sum::IndexBytes, lacking_index_bytes(volume, terms.cold_scheme, terms.cold_index_share));
+    set(
+        Sum::IndexBytes,
+        lacking_index_bytes(volume, terms.cold_scheme, terms.cold_index_share)
+            + lacking_map_bytes(volume, terms.cold_scheme),
+    );
+    set(Sum::CheckpointBytes, unusual_checkpoint_bytes(volume));
+    if kept.plain_slots() > kept.slots {
+        set(Sum::ShrinkingLogBytes, kept.sealed_log_slots() * SLOT_BYTES as u64 * u64::from(copies));
+    }
     set(Sum::PlainBytes, volume.compression().plain_bytes);
     set(Sum::SavedBytes, volume.compression().saved_bytes);
     if volume.is_listed_or_kept_head() {

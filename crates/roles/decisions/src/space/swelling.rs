@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_core::VolumeId;
 use weir_core::compat::Added;
+use weir_core::{Scheme, VolumeId};
+use weir_format::extent::Packer;
 use weir_host::Instant;
 
 use super::SpaceAccounts;
@@ -56,10 +57,16 @@ impl Stage {
 impl Swelling {
     /// A trim saves less but stores less too, and a new block stores more but saves no less.
     fn is_beyond_tolerance(&self, volume: &Volume) -> bool {
-        let grown_slots = volume.live_slots().saturating_sub(self.stored_slots);
-        let unsaved_slots = self.saved_slots.saturating_sub(volume.saved_slots());
+        let grown_slots = volume.surely_live_slots().saturating_sub(self.stored_slots);
+        let unsaved_slots = self.saved_slots.saturating_sub(saved_in_blocks(volume));
         grown_slots.min(unsaved_slots) > self.stored_slots / TOLERATED_ONE_IN
     }
+}
+
+/// Indexes have [room of their own](super::indexes), and more or longer ones are no sign that blocks compress worse.
+fn saved_in_blocks(volume: &Volume) -> u64 {
+    let first_slots = volume.kept.cold_extents * u64::from(Packer::usual_overhead_slots(Scheme::Copies(2)));
+    volume.saved_slots() + first_slots + 2 * volume.live_index_slots()
 }
 
 impl SpaceAccounts {
@@ -71,11 +78,11 @@ impl SpaceAccounts {
             let level = self.level(head.record.info.policy.copies());
             let new = || Swelling {
                 stored_slots: head.live_slots(),
-                saved_slots: head.saved_slots(),
+                saved_slots: saved_in_blocks(head),
                 stage: Stage::Tolerated,
             };
             let known = earlier.filter(|_| !level.is_open());
-            let Some(mut swelling) = known.or_else(|| Some(new()).filter(|it| it.saved_slots > 0)) else {
+            let Some(mut swelling) = known.or_else(|| Some(new()).filter(|_| head.saved_slots() > 0)) else {
                 continue;
             };
             let must_wait = level.is_down_to_promises
@@ -83,7 +90,7 @@ impl SpaceAccounts {
                 && !head.has_reserved_all_it_stores();
             let has_log = head.kept.sealed_log_slots() > 0;
             swelling.stage = if must_wait { swelling.stage.later(now, has_log) } else { Stage::Tolerated };
-            if (swelling.stored_slots, swelling.saved_slots) != (head.live_slots(), head.saved_slots()) {
+            if (swelling.stored_slots, swelling.saved_slots) != (head.live_slots(), saved_in_blocks(head)) {
                 self.swellings.moved.insert(id);
             }
             self.swellings.all.insert(id, swelling);

@@ -8,8 +8,8 @@ use weir_commands::volumes::ChangePolicy;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_core::{ExtentNumber, VolumeId};
+use weir_wire::control::Refusal;
 use weir_wire::control::versions::{CommitCut, CutCommitted, FinishFlatten, Review};
-use weir_wire::control::{Garbage, Refusal};
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, refusal};
@@ -80,7 +80,8 @@ impl ControllerState {
             self.volumes.skip_extents_below(head, at);
             // The snapshot's own figure leaves out what is too thin to squeeze.
             let reported_bytes = self.volumes[head].record.garbage.0;
-            let garbage = Garbage(head_garbage.0.saturating_add(snapshot_garbage.0).max(reported_bytes));
+            let mut garbage = head_garbage.plus(snapshot_garbage);
+            garbage.0 = garbage.0.max(reported_bytes);
             commit.garbage = garbage;
             self.commit(commit)?;
             let has_room = self

@@ -173,7 +173,7 @@ impl ControllerState {
 
     fn delete_some_of(&mut self, remains: VolumeId) {
         self.delete_freed_extents(remains, self.trash.allowance());
-        self.volumes.set_garbage(remains, Garbage(u64::MAX));
+        self.volumes.set_garbage(remains, Garbage::exactly(u64::MAX));
         if self.volumes[remains].kept.extents == 0 {
             self.trash.forget_remains(remains);
             self.delete_version(remains);

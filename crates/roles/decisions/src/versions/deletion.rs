@@ -24,7 +24,7 @@ impl Versions {
     ) -> Option<VolumeId> {
         let mut heir_with_other_policy = None;
         if let Some(Inheritance { from, heir }) = inheritance {
-            let garbage = Garbage(volumes[from].record.garbage.0 + volumes[heir].record.garbage.0);
+            let garbage = volumes[from].record.garbage.plus(volumes[heir].record.garbage);
             volumes.pass_totals(volumes[from].kept, from, heir);
             volumes.set_garbage(heir, garbage);
             let has_other_policy =
@@ -91,7 +91,7 @@ impl Versions {
         volumes.add_volume(cx.now, sessions, record);
         volumes.pass_totals(volumes[id].kept, id, remains);
         // Writes that need the room wait for it, as they do for other garbage.
-        volumes.set_garbage(remains, Garbage(u64::MAX));
+        volumes.set_garbage(remains, Garbage::exactly(u64::MAX));
         let version = self.tree[id].clone();
         let heir = self.delete_from_tree(cx, sessions, volumes, id);
         self.tree.add_remains(remains, &version);

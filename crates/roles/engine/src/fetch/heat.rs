@@ -23,6 +23,9 @@ const HEAT_AWAITED: Duration = Duration::from_millis(100);
 /// When the nodes were asked about a cold extent, and which slots of its index they had on flash.
 pub(super) type IndexOnFlash = (Instant, Rc<[u32]>);
 
+/// A dead block's slots are not known, and are worth [looking for](ExtentReader::look_up_if_hot).
+pub struct Unplaced;
+
 impl ExtentReader {
     /// Returns the piece that a slot is read from, its node, and the slot's index there.
     pub fn place_of(&self, at: Location) -> Option<((PieceId, NodeId), u32)> {
@@ -32,14 +35,18 @@ impl ExtentReader {
     }
 
     /// Frees the flash that a dead block may have. In a cold extent it may share its slots, and those stay unless the blocks that
-    /// have died just before it make up the rest. Returns false if it is worth [looking for](Self::look_up_if_hot) first.
-    pub fn invalidate_block(&self, dead: Name, listening: Listening) -> bool {
+    /// have died just before it make up the rest. Returns how many bytes it has in that extent, if its index is in memory.
+    pub fn invalidate_block(&self, dead: Name, listening: Listening) -> Result<Option<u32>, Unplaced> {
         let Some(extent) = self.cold_home_of(dead) else {
             self.invalidate(dead.born, listening);
-            return true;
+            return Ok(None);
         };
         let Some(bytes) = self.known_place(extent, dead).map(Place::bytes) else {
-            return self.index_on_flash(extent).is_some_and(|slots| slots.is_empty());
+            return self
+                .index_on_flash(extent)
+                .filter(|slots| slots.is_empty())
+                .map(|_| None)
+                .ok_or(Unplaced);
         };
         let (number, slot_bytes) = (extent.id.number, BLOCK_BYTES as u32);
         let before = self.dead_bytes.get().filter(|&(other, _, end)| (other, end) == (number, bytes.start));
@@ -47,7 +54,7 @@ impl ExtentReader {
         let slots = start.div_ceil(slot_bytes)..bytes.end / slot_bytes;
         self.dead_bytes.set(Some((number, start.max(slots.end * slot_bytes), bytes.end)));
         slots.for_each(|slot| self.invalidate(Location::new(number, slot), listening.clone()));
-        true
+        Ok(Some(bytes.end - bytes.start))
     }
 
     /// Gets the index page for a name into memory if it is on flash, as that of a hot block is. No overwrite is worth a seek.

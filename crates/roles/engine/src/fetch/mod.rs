@@ -42,6 +42,7 @@ pub use examination::{Examination, Verdict, examine};
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
 use heat::IndexOnFlash;
+pub use heat::Unplaced;
 pub use index_cache::{IndexCache, Interest, Listing};
 pub use lost::{Fate, PassedOver};
 use preferred::{PreferredPiece, preferred_piece};

@@ -8,15 +8,15 @@ use std::rc::Rc;
 use weir_core::compat::Added;
 use weir_core::size::MIB;
 use weir_core::{ExtentNumber, Location, Scheme};
-use weir_format::extent::{Name, Packer};
+use weir_format::extent::{Name, Packer, Subject};
 use weir_format::runs::{self, Kind, Order, Rectangle, Source};
 use weir_wire::control::versions::{Holding, Review};
-use weir_wire::control::{Garbage, Renew};
+use weir_wire::control::{Compressed, Garbage, Renew};
 use weir_wire::node::MAX_CALL_SLOTS;
-use weir_wire::types::Keeping;
+use weir_wire::types::{Contents, Keeping};
 
 use super::dead_slots::DeadSlots;
-use super::estimates::Estimates;
+use super::estimates::{Dead, Estimates, Sizes, part};
 use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::extents::{ColdEntry, Entry, ExtentLayout, Extents, Stage};
@@ -25,6 +25,9 @@ use crate::ownership::Ownership;
 
 /// To free anything costs a checkpoint or an index of a few slots, so less garbage than this is left alone, and never reported.
 const FLOOR_SLOTS: u32 = 16;
+/// An extent is worth [counting](super::counting) once its garbage is in doubt by one part in this many of its length. That is
+/// half of the thinnest garbage that is worth a merge.
+const DOUBTFUL_ONE_IN: u64 = 128;
 /// The cell's allowance fills four fifths of its spare room, so this many times the allowance fills all of it.
 const OVERRUN: f64 = 1.25;
 const MOST_OVERRUN: f64 = 6.0;
@@ -69,8 +72,13 @@ pub(super) struct Kept {
     pub number: ExtentNumber,
     pub source: Source,
     pub scheme: Scheme,
-    /// What the map once counted in it, and no longer does.
-    pub dead_bytes: u64,
+    /// What the blocks and pages are likely to take that the map once counted in it, and no longer does.
+    pub dead_entry_bytes: u64,
+    /// The source's garbage is the likeliest figure. So much is certain, and a count that is worth its cost may find so much more.
+    pub least_garbage_bytes: u64,
+    pub doubtful_bytes: u64,
+    /// How much more the garbage would take if it were not compressed.
+    pub dead_saved_bytes: u64,
     /// The extent is of the log, sealed and has nothing live, so that it takes no flush to free it.
     pub is_dead: bool,
     /// It comes from a flush that is unfinished, whose sources still have all that it has.
@@ -83,7 +91,15 @@ impl Kept {
     }
 
     pub fn raw_garbage(&self) -> f64 {
-        if self.source.is_pinned { 0.0 } else { self.source.garbage_bytes as f64 * self.scheme.expansion() }
+        self.raw_unless_pinned(self.source.garbage_bytes)
+    }
+
+    pub fn raw_doubt(&self) -> f64 {
+        self.raw_unless_pinned(self.doubtful_bytes)
+    }
+
+    fn raw_unless_pinned(&self, bytes: u64) -> f64 {
+        if self.source.is_pinned { 0.0 } else { bytes as f64 * self.scheme.expansion() }
     }
 
     pub fn live_slots(&self) -> u32 {
@@ -100,6 +116,11 @@ pub(super) struct Totals {
     /// The garbage that only a flush can free, and that which only a merge can.
     pub in_log: f64,
     pub in_runs: f64,
+    /// The part of the runs' garbage that is certain, and how much more there may be than that.
+    pub least_in_runs: f64,
+    pub in_doubt: f64,
+    /// See [`Compressed::saved_bytes`].
+    pub dead_saved_bytes: u64,
     /// What comes back once the flushes that have begun are finished.
     pub twice_stored: f64,
     /// The indexes that putting short cold extents together would save, and the merge that saves the most.
@@ -120,16 +141,6 @@ impl Totals {
     /// volume's part of the spare room.
     pub fn overrun(&self, allowance: f64) -> f64 {
         (self.excess(allowance) / ((OVERRUN - 1.0) * allowance * self.live).max(1.0)).clamp(0.0, MOST_OVERRUN)
-    }
-
-    fn reclaimable(&self) -> Garbage {
-        let beyond = |bytes: f64, floor: f64| (bytes - floor) as u64;
-        Garbage(
-            self.twice_stored as u64
-                + beyond(self.dead, self.floor)
-                + beyond(self.in_log, self.floor)
-                + beyond(self.in_runs + self.in_indexes, self.floor_of_runs),
-        )
     }
 }
 
@@ -154,11 +165,12 @@ impl Accounting {
         self.summary.replace(StoredSummary { slots, partial_bytes, repeats });
     }
 
-    /// Notes that the map no longer refers to the version of a block that was `born` there.
-    pub fn note_dead(&self, block: u64, born: Location) {
-        if let Some(home) = self.extents.cold_home_of(Name::block(block, born)) {
-            self.estimates.borrow_mut().note_death(home.id.number, BLOCK);
-        } else if !born.is_lost() && born.extent() >= self.extents.kept_from() {
+    /// Notes that the map no longer refers to a block or a page, which may be known to take so many bytes in a cold extent.
+    pub fn note_dead(&self, name @ Name { key, born }: Name, stored_bytes: Option<u32>) {
+        let is_block = || matches!(key.subject(), Subject::Block(_));
+        if let Some(home) = self.extents.cold_home_of(name) {
+            self.estimates.borrow_mut().note_death(home.id.number, key, stored_bytes);
+        } else if is_block() && !born.is_lost() && born.extent() >= self.extents.kept_from() {
             self.dead_slots.borrow_mut().insert(born);
         }
     }
@@ -170,12 +182,45 @@ impl Accounting {
         self.dead_slots.borrow_mut().retain(|number| self.extents.all().entry(number).is_some());
         let kept = self.kept();
         let totals = self.totals(kept.iter());
-        self.extents.set_garbage(totals.reclaimable());
+        self.extents.set_garbage(self.reclaimable(totals));
         (kept, totals)
     }
 
     pub(super) fn garbage_among(&self, is_counted: impl Fn(&Kept) -> bool) -> Garbage {
-        self.totals(self.kept().iter().filter(|it| is_counted(it))).reclaimable()
+        self.reclaimable(self.totals(self.kept().iter().filter(|it| is_counted(it))))
+    }
+
+    /// The controller admits writes against this, so it has only the garbage that is certain.
+    fn reclaimable(&self, totals: Totals) -> Garbage {
+        let Totals { twice_stored, dead, in_log, least_in_runs, in_indexes, floor, floor_of_runs, .. } =
+            totals;
+        let beyond = |bytes: f64, floor: f64| (bytes - floor) as u64;
+        let compressed = Compressed {
+            doubtful_bytes: beyond(totals.in_doubt + self.raw_bytes_of_fragments(), floor_of_runs),
+            saved_bytes: totals.dead_saved_bytes,
+        };
+        let version = self.ownership.cell.settings().cluster_version;
+        Garbage(
+            twice_stored as u64
+                + beyond(dead, floor)
+                + beyond(in_log, floor)
+                + beyond(least_in_runs + in_indexes, floor_of_runs),
+            Added::if_switched_on(version, compressed),
+        )
+    }
+
+    /// A head fills out its partial blocks once the cell is full, and its next summary is then that much shorter. That takes new
+    /// room if it shares blocks, and may never happen.
+    fn raw_bytes_of_fragments(&self) -> f64 {
+        let (StoredSummary { partial_bytes, repeats, .. }, map) =
+            (&*self.summary.borrow(), self.map.borrow());
+        let bytes = map.partial().data_bytes().min(*partial_bytes) * u64::from(*repeats);
+        let is_sharing =
+            || map.summary().usage.live_bytes_among(ExtentNumber(0)..self.extents.kept_from()) > 0;
+        if bytes == 0 || self.ownership.info.is_snapshot || is_sharing() {
+            return 0.0;
+        }
+        bytes as f64 * f64::from(self.ownership.limits.policy().copies())
     }
 
     pub(super) fn totals<'a>(&self, kept: impl Iterator<Item = &'a Kept>) -> Totals {
@@ -198,6 +243,11 @@ impl Accounting {
                 _ if extent.is_log() => &mut totals.in_log,
                 _ => &mut totals.in_runs,
             } += extent.raw_garbage();
+            if !extent.is_log() {
+                totals.least_in_runs += extent.raw_unless_pinned(extent.least_garbage_bytes);
+                totals.in_doubt += extent.raw_doubt();
+                totals.dead_saved_bytes += extent.dead_saved_bytes;
+            }
         }
         // Each must fit one output, even if that finds no place as a stripe.
         let (cell, scheme) = (&self.ownership.cell, self.cold_scheme());
@@ -272,14 +322,15 @@ impl Accounting {
             || !self.holds_what_it_should(number, stored_bytes, counted_bytes);
         let rectangle = self.extents.rectangle_of(number).unwrap_or(Rectangle::of_log(number));
         let dead_bytes = stored_bytes.saturating_sub(live_bytes);
+        let source = self.source(entry, rectangle, Kind::Log { is_due: false }, live_bytes, dead_bytes);
         Kept {
             number,
-            source: Source {
-                is_pinned,
-                ..self.source(entry, rectangle, Kind::Log { is_due: false }, live_bytes, dead_bytes)
-            },
+            source: Source { is_pinned, ..source },
             scheme: entry.scheme,
-            dead_bytes,
+            dead_entry_bytes: dead_bytes,
+            least_garbage_bytes: source.garbage_bytes,
+            doubtful_bytes: 0,
+            dead_saved_bytes: 0,
             is_dead: live_bytes == 0 && !is_pinned && !self.is_being_flushed(number),
             is_twice_stored: false,
         }
@@ -287,36 +338,47 @@ impl Accounting {
 
     fn of_run(&self, Run { births, extents: run, has_log }: &Run) -> Vec<Kept> {
         let (map, table, now) = (self.map.borrow(), self.extents.all(), self.ownership.host.now());
-        let plain = Vec::from_iter(run.iter().map(|it| (it.extent.id.number, it.contents.plain_bytes)));
+        let sizes = Vec::from_iter(run.iter().map(|it| (it.extent.id.number, entries_of(it.contents))));
         // While a flush is unfinished, the counts of its sources include what it has copied.
         let live_bytes =
             if *has_log { u64::MAX } else { map.summary().usage.live_bytes_among(births.clone()) };
-        let has_summary = self.summary.borrow().slots.range(births.clone()).next().is_some();
-        let is_pinned = plain.iter().any(|(number, _)| map.uncleanable.contains(number));
-        let kept = run.iter().zip(self.estimates.borrow().spread(&plain, live_bytes, now)).map(
-            |(cold, dead_bytes)| {
+        let is_pinned = sizes.iter().any(|(number, _)| map.uncleanable.contains(number));
+        let kept =
+            run.iter().zip(self.estimates.borrow().spread(&sizes, live_bytes, now)).map(|(cold, dead)| {
                 let entry = table.entry(cold.extent.id.number).expect("a cold extent is in the table");
                 let stored_bytes = u64::from(entry.slots) * BLOCK;
-                let garbage_bytes = match cold.contents.plain_bytes {
-                    0 if has_summary => 0,
-                    0 => stored_bytes,
-                    plain_bytes => {
-                        (u128::from(stored_bytes) * u128::from(dead_bytes) / u128::from(plain_bytes)) as u64
-                    }
-                };
+                let has_live_summary =
+                    self.summary.borrow().slots.range(cold.rectangle.births()).next().is_some();
+                let garbage_with =
+                    |entry_bytes| garbage_in(cold.contents, dead, entry_bytes, has_live_summary);
                 let kind = if cold.contents.is_fresh { Kind::Fresh } else { Kind::Merged };
-                let source =
-                    self.source(&entry, cold.rectangle, kind, stored_bytes - garbage_bytes, garbage_bytes);
+                let source_with = |entry_bytes| {
+                    let garbage_bytes = garbage_with(entry_bytes);
+                    self.source(
+                        &entry,
+                        cold.rectangle,
+                        kind,
+                        stored_bytes.saturating_sub(garbage_bytes),
+                        garbage_bytes,
+                    )
+                };
+                let doubtful_bytes = dead.most_bytes - dead.least_bytes;
                 Kept {
                     number: entry.number,
-                    source: Source { is_pinned, ..source },
+                    source: Source { is_pinned, ..source_with(dead.likely_bytes.min(dead.most_bytes)) },
                     scheme: entry.scheme,
-                    dead_bytes,
+                    dead_entry_bytes: dead.likely_bytes,
+                    least_garbage_bytes: source_with(dead.least_bytes).garbage_bytes,
+                    doubtful_bytes: if doubtful_bytes > stored_bytes / DOUBTFUL_ONE_IN {
+                        doubtful_bytes
+                    } else {
+                        0
+                    },
+                    dead_saved_bytes: dead.plain_bytes.saturating_sub(garbage_with(dead.least_bytes)),
                     is_dead: false,
                     is_twice_stored: *has_log && cold.rectangle.births() == *births,
                 }
-            },
-        );
+            });
         kept.collect()
     }
 
@@ -401,7 +463,7 @@ impl Accounting {
         let delete = Vec::from_iter(dead.map(|it| it.number));
         self.extents.remove(&delete);
         let (garbage, holding) =
-            (self.measure().1.reclaimable(), self.holding(self.map.borrow().summary(), limits.keeping()));
+            (self.reclaimable(self.measure().1), self.holding(self.map.borrow().summary(), limits.keeping()));
         self.map.check_sound()?;
         self.ownership.change(&Review { volume: info.id, epoch: *epoch, delete, garbage, holding }).await?;
         Ok(garbage)
@@ -414,6 +476,27 @@ impl Accounting {
             renew.garbage.push((volume, garbage));
         }
     }
+}
+
+/// Returns the sizes of a cold extent's blocks and pages. The stored one includes the rest of their last slot.
+pub(super) fn entries_of(Contents { shape, plain_bytes, .. }: Contents) -> Sizes {
+    let slots = shape.index_slots().start - shape.summary_slots();
+    Sizes { plain_bytes, stored_bytes: plain_bytes.min(u64::from(slots) * BLOCK) }
+}
+
+/// Returns the garbage of a cold extent whose `dead` entries take so many bytes. They take their share of the index along, and a
+/// summary dies together with its twin.
+fn garbage_in(contents: Contents, dead: Dead, entry_bytes: u64, has_live_summary: bool) -> u64 {
+    let (all, shape) = (entries_of(contents), contents.shape);
+    let [stored_bytes, summary_bytes] =
+        [shape.slots(), 2 * shape.summary_slots()].map(|it| u64::from(it) * BLOCK);
+    if dead.plain_bytes >= all.plain_bytes && !has_live_summary {
+        return stored_bytes;
+    }
+    let index_bytes = stored_bytes - summary_bytes - all.stored_bytes;
+    entry_bytes
+        + part(index_bytes, dead.plain_bytes, all.plain_bytes)
+        + if has_live_summary { 0 } else { summary_bytes }
 }
 
 #[cfg(test)]

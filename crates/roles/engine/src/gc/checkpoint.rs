@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat, VolumeId};
+use weir_format::extent::Name;
 use weir_format::record::Record;
 use weir_host::Instant;
 use weir_wire::control::versions::Holding;
@@ -505,12 +506,11 @@ impl Checkpointer {
             let appended = self.append(slots, self.map.page_heat(), to).await;
             let locations = appended.inspect_err(|_| self.ownership.close())?;
             for PackedPage { key, stored_bytes, block_index } in pages {
-                self.map.borrow_mut().stored(
-                    image,
-                    key,
-                    stored_bytes,
-                    block_index.map(|block_index| locations[block_index]),
-                );
+                let location = block_index.map(|block_index| locations[block_index]);
+                let old = self.map.borrow_mut().stored(image, key, stored_bytes, location);
+                if let Some((born, bytes)) = old {
+                    self.accounting.note_dead(Name { key: key.to_key(), born }, Some(bytes));
+                }
             }
         }
         Ok(())

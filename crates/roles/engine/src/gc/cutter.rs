@@ -196,7 +196,7 @@ impl Cutter {
     }
 
     async fn commit_cut(&self, cut: CutId, at: ExtentNumber, mut commit: Commit) -> Result<(), IoError> {
-        commit.garbage = Garbage(0);
+        commit.garbage = Garbage::default();
         let snapshot_garbage =
             self.checkpointer.accounting.garbage_among(|kept| kept.source.rectangle.births().end <= at);
         let call = CommitCut { commit, cut, at, snapshot_garbage };

@@ -15,7 +15,8 @@ use weir_format::record::Record;
 use weir_format::runs::Rectangle;
 use weir_wire::node::Class;
 
-use super::packing::{Entry, plain_bytes};
+use super::estimates::Sizes;
+use super::packing::Entry;
 use super::replacing::{Gain, Job, Replacer, Stop, Survivors, step_length};
 use crate::cell::SharedCell;
 use crate::extents::Location;
@@ -193,7 +194,8 @@ impl Flush<'_> {
         let (counted_bytes, mut entries) =
             (found.counted_bytes.entry(source.number).or_default(), Vec::new());
         for ((name, bytes), verdict) in named.into_iter().zip(verdicts) {
-            *counted_bytes += if verdict == Liveness::Dead { 0 } else { plain_bytes(name.key, bytes.len()) };
+            *counted_bytes +=
+                if verdict == Liveness::Dead { 0 } else { Sizes::of(name.key, bytes.len()).plain_bytes };
             if verdict == Liveness::Live && source.rectangle.contains(name) {
                 let on_flash = source.heat.get(name.born.slot() as usize).copied().unwrap_or(Heat::COLD);
                 entries.push(Entry {

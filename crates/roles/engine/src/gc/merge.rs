@@ -4,22 +4,22 @@
 //! reads only the slots that have something live.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
-use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Geometry, Heat, Scheme};
-use weir_format::extent::{ColdExtent, IndexPage, Key, Name, Place, Subject};
+use weir_format::extent::{ColdExtent, Key, Name, Place, Subject};
 use weir_format::protection::Revealed;
-use weir_format::runs::{Cause, Rectangle};
+use weir_format::runs::Cause;
 use weir_wire::node::{Class, MAX_CALL_SLOTS};
 use weir_wire::types::lost_slots::Harm;
 
-use super::packing::{Entry, plain_bytes};
+use super::counting::Cursor;
+use super::packing::Entry;
 use super::replacing::{ENTRIES_PER_STEP, Gain, Job, Replacer, Stop, Survivors, step_length};
 use crate::cell::SharedCell;
 use crate::extents::{ColdEntry, Location};
@@ -30,21 +30,9 @@ use crate::map::{Liveness, PassedOver};
 const PASS_BYTES: u64 = 256 << 20;
 /// However well they compress, a pass takes no more entries than this, whose list takes 48 MiB.
 const MOST_ENTRIES: usize = 1 << 20;
-const INDEX_PAGES_PER_READ: u32 = 64;
 /// A spindle passes over this many dead slots in the time of a seek.
 const MOST_SKIPPED_SLOTS: u32 = 256;
 const READS_AT_ONCE: usize = 8;
-
-/// The entries of one source that are yet to be looked at.
-struct Cursor {
-    source: ColdEntry,
-    /// The slots of the index pages that have not been read. They are unknown until the directory has been.
-    unread: Option<Range<u32>>,
-    pages: VecDeque<Rc<IndexPage>>,
-    entries: VecDeque<(Name, Place)>,
-    /// What the map counts of the entries that have been found live.
-    live_bytes: u64,
-}
 
 #[derive(Clone, Copy)]
 struct Survivor {
@@ -100,13 +88,7 @@ impl Replacer {
         let memory = (&self.ownership.cell.shared.memory_for_merges, SharedCell::MEBIBYTES_FOR_MERGES);
         let memory = self.reserve(memory, all_bytes.min(buffers + ahead), all_bytes).await;
 
-        let cursor = |source| Cursor {
-            source,
-            unread: None,
-            pages: VecDeque::new(),
-            entries: VecDeque::new(),
-            live_bytes: 0,
-        };
+        let cursor = |source| Cursor::new(source, &self.accounting);
         let mut merge = Merge { replacer: self, job, cursors: sources().map(cursor).collect() };
         let (survivors, end, dead_bytes) = merge.find_survivors().await?;
         let asked = self.checkpointer.now();
@@ -116,9 +98,9 @@ impl Replacer {
         let sources =
             Vec::from_iter(merge.cursors.iter().map(|it| (it.source.extent.id.number, it.source.rectangle)));
         let sizes = survivors.iter().map(|it| (it.name.key, it.stored_bytes())).collect();
-        let heat_of = async |it: &Cursor| match it.live_bytes {
-            0 => Vec::new(),
-            _ => self.extent_reader.heat_of_extent(it.source.extent.id.number).await,
+        let heat_of = async |it: &Cursor| match it.has_found_live_entries() {
+            false => Vec::new(),
+            true => self.extent_reader.heat_of_extent(it.source.extent.id.number).await,
         };
         let heat = join_all(merge.cursors.iter().map(heat_of)).await;
         self.replace(
@@ -129,12 +111,6 @@ impl Replacer {
         )
         .await?;
         Ok(Gain { log_slots: 0.0, dead_slots: dead_bytes as f64 / BLOCK_BYTES as f64 })
-    }
-
-    async fn may_need(&self, rectangle: Rectangle) -> Result<bool, Stop> {
-        let has_summary =
-            self.live_summary().summary.into_iter().any(|at| rectangle.contains(Name::summary(at)));
-        Ok(has_summary || self.map.may_refer_to(rectangle).await?)
     }
 
     /// Takes in what a survey has been told of the slots that nothing can bring back.
@@ -149,38 +125,6 @@ impl Replacer {
                 lost.contains(slot) && extent.shape.twin_of(slot).is_none_or(|twin| lost.contains(twin))
             })
         })
-    }
-}
-
-impl Cursor {
-    /// Reads on until there is a next entry, and returns its name, or until the source has ended.
-    async fn peek(&mut self, replacer: &Replacer) -> Result<Option<Name>, Stop> {
-        let (ColdEntry { extent, rectangle, .. }, reader) = (self.source, &replacer.extent_reader);
-        while self.entries.is_empty() {
-            if let Some(page) = self.pages.pop_front() {
-                self.entries.extend(page.entries().filter(|&(name, _)| rectangle.contains(name)));
-                continue;
-            } else if self.unread.as_ref().is_some_and(Range::is_empty) {
-                return Ok(None);
-            }
-            let attempt = async || {
-                let directory = reader.directory_of(extent, Class::Background).await?;
-                let Range { start, end } =
-                    self.unread.clone().unwrap_or(directory.pages_over(rectangle.keys()));
-                let next = end.min(start + INDEX_PAGES_PER_READ);
-                Ok((
-                    reader.read_index_pages(extent, &directory, start..next, Class::Background).await?,
-                    next..end,
-                ))
-            };
-            let (pages, unread) = match replacer.read(extent.id.number, attempt).await {
-                // An extent that has lost its index can still go, once all its blocks have been overwritten or given up.
-                Err(Stop::Failed) if !Box::pin(replacer.may_need(rectangle)).await? => (Vec::new(), 0..0),
-                read => read?,
-            };
-            (self.pages, self.unread) = (pages.into(), Some(unread));
-        }
-        Ok(Some(self.entries[0].0))
     }
 }
 
@@ -207,7 +151,7 @@ impl Merge<'_> {
             {
                 next.pop();
                 let cursor: &mut Cursor = &mut self.cursors[source];
-                let entry = born.and_then(|_| cursor.entries.pop_front());
+                let entry = born.and_then(|_| cursor.pop());
                 let unless_lost =
                     |place| Some(place).filter(|&it| !replacer.is_hopeless(cursor.source.extent, it));
                 step.extend(entry.map(|(name, place)| Survivor { name, place: unless_lost(place), source }));
@@ -219,8 +163,8 @@ impl Merge<'_> {
             for (entry @ Survivor { name, source, .. }, verdict) in step.drain(..).zip(verdicts) {
                 let is_stale_summary =
                     matches!(name.key.subject(), Subject::Summary(_)) && !summary.contains(&name.born);
+                self.cursors[source].tally(name, entry.stored_bytes(), verdict);
                 if verdict == Liveness::Live && !is_stale_summary {
-                    self.cursors[source].live_bytes += plain_bytes(name.key, entry.stored_bytes() as usize);
                     live_bytes += u64::from(entry.stored_bytes());
                     survivors.push(entry);
                 } else {
@@ -238,22 +182,20 @@ impl Merge<'_> {
         let (accounting, order) = (&self.replacer.accounting, self.job.order);
         let (kept, mut expected_bytes, mut found_bytes) = (accounting.measure().0, 0, 0);
         let counted = Vec::from_iter(self.cursors.iter().filter(|it| it.source.rectangle.keys().end <= end));
-        let dead_bytes = |it: &Cursor| it.source.contents.plain_bytes.saturating_sub(it.live_bytes);
         for cursor in &counted {
             let at = kept.binary_search_by_key(&cursor.source.rectangle, |it| it.source.rectangle);
-            expected_bytes += at.map_or(0, |at| kept[at].dead_bytes);
-            found_bytes += dead_bytes(cursor);
+            expected_bytes += at.map_or(0, |at| kept[at].dead_entry_bytes);
+            found_bytes += cursor.dead().stored_bytes;
         }
         let is_one_run =
             self.cursors.iter().all(|it| it.source.rectangle.births() == order.rectangle.births());
         let is_futile = order.cause == Cause::Garbage && is_one_run && 2 * found_bytes < expected_bytes;
-        let (mut estimates, now) = (accounting.estimates.borrow_mut(), self.replacer.ownership.host.now());
         for cursor in counted {
-            let number = cursor.source.extent.id.number;
             if is_futile {
-                estimates.note_futile_count(number, now);
+                let (number, now) = (cursor.source.extent.id.number, self.replacer.ownership.host.now());
+                accounting.estimates.borrow_mut().trust(number, now);
             }
-            estimates.note_count(number, dead_bytes(cursor));
+            cursor.note_count(accounting);
         }
         !is_futile
     }

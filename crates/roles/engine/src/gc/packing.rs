@@ -2,12 +2,13 @@
 //! runs on the pool. Nothing here does I/O.
 
 use bytes::Bytes;
-use weir_core::slot::{self, BLOCK_BYTES};
+use weir_core::slot;
 use weir_core::{ExtentId, Heat, Scheme};
-use weir_format::extent::{Finished, Key, Name, Packer, Subject};
+use weir_format::extent::{Finished, Name, Packer};
 use weir_format::protection::{Protected, Protection};
 use weir_wire::types::Contents;
 
+use super::estimates::{Lengths, Sizes};
 use super::pieces::Part;
 
 /// A live name on its way to an output.
@@ -25,20 +26,12 @@ impl Entry {
     }
 }
 
-/// Returns what the map counts for an entry.
-pub fn plain_bytes(key: Key, stored_bytes: usize) -> u64 {
-    match key.subject() {
-        Subject::Block(_) => BLOCK_BYTES as u64,
-        Subject::Leaf(_) | Subject::Index(_) => stored_bytes as u64,
-        Subject::Summary(_) => 0,
-    }
-}
-
 pub struct Packing {
     packer: Packer,
     parts: Parts,
     capacity_slots: u32,
     plain_bytes: u64,
+    lengths: Lengths,
     lost_entries: u32,
 }
 
@@ -54,6 +47,7 @@ struct Parts {
 pub struct Packed {
     pub parts: Vec<Part>,
     pub contents: Contents,
+    pub lengths: Lengths,
     /// The plain slots from the index on.
     pub tail: Bytes,
 }
@@ -62,7 +56,7 @@ impl Packing {
     pub fn new(id: ExtentId, scheme: Scheme, capacity_slots: u32, protection: Protection) -> Self {
         let parts = Parts { scheme, next_slot: 0, heat: Vec::new(), has_hot_slot: false };
         let packer = Packer::new(id, scheme, capacity_slots, protection);
-        Self { packer, parts, capacity_slots, plain_bytes: 0, lost_entries: 0 }
+        Self { packer, parts, capacity_slots, plain_bytes: 0, lengths: Lengths::default(), lost_entries: 0 }
     }
 
     /// Takes as many of the entries as fit, from the front, and returns the parts that they have filled. All the versions of a key
@@ -91,7 +85,8 @@ impl Packing {
     }
 
     fn push(&mut self, entry @ Entry { name, heat, stored }: &Entry) {
-        self.plain_bytes += plain_bytes(name.key, entry.stored_bytes());
+        self.plain_bytes += Sizes::of(name.key, entry.stored_bytes()).plain_bytes;
+        self.lengths.include(name.key, entry.stored_bytes());
         let place = match stored {
             [head, _] if head.is_empty() => {
                 self.lost_entries += 1;
@@ -116,8 +111,13 @@ impl Packing {
         let (count, most) = (slot::count(&rest), Part::full_slots(self.parts.scheme));
         let part_from = |first| self.parts.make(rest.slice(first, most.min(count - first)));
         let parts = (0..count).step_by(most as usize).map(part_from).collect();
-        let Self { plain_bytes, lost_entries, .. } = self;
-        Some(Packed { parts, contents: Contents { shape, plain_bytes, lost_entries, is_fresh }, tail })
+        let Self { plain_bytes, lengths, lost_entries, .. } = self;
+        Some(Packed {
+            parts,
+            contents: Contents { shape, plain_bytes, lost_entries, is_fresh },
+            lengths,
+            tail,
+        })
     }
 }
 

@@ -28,6 +28,7 @@ use weir_wire::types::{Extent, ExtentState, Worker};
 
 use super::accounting::Kept;
 use super::checkpoint::Moment;
+use super::estimates::Sizes;
 use super::memory::Memory;
 use super::packing::{Entry, Packed, Packing};
 use super::pieces::{Part, Pieces, Unwritten};
@@ -540,7 +541,7 @@ impl Replacer {
             epoch: *epoch,
             replacement: Replacement { rectangle, sources: passed.iter().copied().collect() },
             output: output.as_ref().map(|(id, packed)| (*id, packed.contents)),
-            garbage: Garbage(left.0 + twice_stored_bytes),
+            garbage: left.plus(Garbage::exactly(twice_stored_bytes)),
         };
         let extent = match self.ownership.change(&call).await? {
             Ok(extent) => extent,
@@ -550,10 +551,11 @@ impl Replacer {
                 return Err(Stop::Overtaken);
             }
         };
+        let lengths = output.as_ref().map(|(_, packed)| packed.lengths).unwrap_or_default();
         let tail = output.map(|(_, packed)| packed.tail);
         self.extent_reader.take_in_commit(rectangle, extent.as_ref().zip(tail)).await;
         if let Some((id, contents)) = call.output {
-            self.accounting.estimates.borrow_mut().note_count(id.number, 0);
+            self.accounting.estimates.borrow_mut().note_count(id.number, Sizes::default(), lengths, 0);
             let counters = &mut *cell.counters.borrow_mut();
 
             *if job.is_flush() { &mut counters.flushed_bytes } else { &mut counters.cleaned_bytes } +=

@@ -352,7 +352,14 @@ impl BlockMap {
         next.map(|(key, copy)| Change { key, entries: copy.unwrap_or_else(|| copy_of(key)) }).collect()
     }
 
-    pub fn stored(&mut self, image: &mut Image, key: PageKey, new_bytes: u32, location: Option<Location>) {
+    /// Returns where the page was stored before, and its length there.
+    pub fn stored(
+        &mut self,
+        image: &mut Image,
+        key: PageKey,
+        new_bytes: u32,
+        location: Option<Location>,
+    ) -> Option<(Location, u32)> {
         let old = self.stored_at(key).expect("the image pins the page, and so its parent");
         let page = self.pages.get_mut(&key).expect("the image pins the page");
         let old_bytes = std::mem::replace(&mut page.stored_bytes, new_bytes);
@@ -367,6 +374,7 @@ impl BlockMap {
         if let PageKey::Leaf(leaf) = key {
             self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;
         }
+        old.map(|born| (born, old_bytes))
     }
 }
 

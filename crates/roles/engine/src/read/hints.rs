@@ -14,6 +14,7 @@ use super::spans::{Holds, Span};
 use super::{Reader, Run};
 use crate::cell::HeatListener;
 use crate::extents::Location;
+use crate::fetch::Unplaced;
 use crate::fetch::{Interest, ReadOptions};
 use crate::map::{PageKey, page};
 
@@ -144,13 +145,18 @@ impl Reader {
     }
 
     /// Frees the flash that a block's old version may have. If it is `rewritten`, the new version takes its place.
-    pub fn invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) {
-        if !self.try_invalidate(block, old, is_rewritten) {
-            self.due.note_unplaced(block, old, is_rewritten);
-        }
+    /// Returns what it takes in a cold extent, if that is known.
+    pub fn invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) -> Option<u32> {
+        let outcome = self.try_invalidate(block, old, is_rewritten);
+        outcome.inspect_err(|_| self.due.note_unplaced(block, old, is_rewritten)).unwrap_or(None)
     }
 
-    pub(super) fn try_invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) -> bool {
+    pub(super) fn try_invalidate(
+        self: &Rc<Self>,
+        block: u64,
+        old: Location,
+        is_rewritten: bool,
+    ) -> Result<Option<u32>, Unplaced> {
         // If this gateway knows the block to be hot, it has said so with the write.
         let may_be_hot = is_rewritten && self.heat_of(block) == Heat::UNREAD;
         let listener = may_be_hot.then(|| (Rc::downgrade(self) as _, block));

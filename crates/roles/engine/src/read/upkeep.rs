@@ -67,7 +67,7 @@ impl Reader {
         for step in self.due.unplaced.take().chunks(BLOCKS_PER_STEP) {
             for &(block, born, is_rewritten) in step {
                 if self.extent_reader.look_up_if_hot(Name::block(block, born)).await.is_some() {
-                    self.try_invalidate(block, born, is_rewritten);
+                    _ = self.try_invalidate(block, born, is_rewritten);
                 }
             }
             self.ownership.host.yield_now().await;

@@ -361,8 +361,7 @@ impl Volume {
         self.reader.keep_up_flash();
         let superseded = self.map.borrow_mut().take_superseded();
         for (block, old) in superseded {
-            self.accounting.note_dead(block, old);
-            self.reader.invalidate(block, old, true);
+            self.note_dead(block, old, true);
         }
         if self.ownership.phase() != Phase::Serving {
             return;

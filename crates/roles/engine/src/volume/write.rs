@@ -12,6 +12,7 @@ use bytes::{Bytes, BytesMut};
 use weir_cache::volume::{GRANULE_BLOCKS, heat_to_write};
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat};
+use weir_format::extent::Name;
 use weir_format::protection::Plain;
 use weir_format::record::{MAX_TRIM_BLOCKS, Record};
 
@@ -311,9 +312,14 @@ impl Volume {
         self.checkpointer.note_records((mapped.len() / TRIMMED_BLOCKS_PER_RECORD) as u32);
         for block in mapped {
             let old = self.map.borrow_mut().set(block, None);
-            old.inspect(|&old| self.accounting.note_dead(block, old));
-            old.inspect(|&old| self.reader.invalidate(block, old, false));
+            old.inspect(|&old| self.note_dead(block, old, false));
         }
+    }
+
+    /// Frees the flash of a block's `old` version, and counts it as garbage. One look at the index serves both.
+    pub(super) fn note_dead(&self, block: u64, old: Location, is_rewritten: bool) {
+        let stored_bytes = self.reader.invalidate(block, old, is_rewritten);
+        self.accounting.note_dead(Name::block(block, old), stored_bytes);
     }
 
     /// Enters acknowledged records in the map. `heat` may be empty.
@@ -322,10 +328,15 @@ impl Volume {
             match Record::of(slot, self.ownership.info.id) {
                 Some(Record::Block(block)) => {
                     let old = self.map.borrow_mut().set_or_defer(block, first.plus(index as u32));
-                    old.inspect(|&old| self.accounting.note_dead(block, old));
                     self.reader.note_written(block, first.plus(index as u32), slot);
-                    // Records that are replayed come without heat. Their old versions were invalidated long ago.
-                    old.filter(|_| !heat.is_empty()).inspect(|&old| self.reader.invalidate(block, old, true));
+                    match old {
+                        // Records that are replayed come without heat. Their old versions were invalidated long ago.
+                        Some(old) if heat.is_empty() => {
+                            self.accounting.note_dead(Name::block(block, old), None)
+                        }
+                        Some(old) => self.note_dead(block, old, true),
+                        None => {}
+                    }
                 }
                 Some(Record::Partial(bytes)) => self.apply_partial(&bytes, slot, first.extent()),
                 Some(Record::Trim(blocks)) => self.unmap(&blocks),

@@ -119,7 +119,7 @@ fn a_gateway_acts_only_under_its_own_name() {
                 break attachment.epoch;
             }
         };
-        let seal = Seal { volume: claim.volume, epoch, lengths: Vec::new(), garbage: Garbage(0) };
+        let seal = Seal { volume: claim.volume, epoch, lengths: Vec::new(), garbage: Garbage::exactly(0) };
         assert_eq!(impostor.call(&seal).await.unwrap().unwrap(), Err(Refusal::NotOwner));
         assert_eq!(honest.call(&seal).await.unwrap().unwrap(), Ok(()));
     });

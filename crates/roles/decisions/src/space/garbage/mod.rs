@@ -46,6 +46,8 @@ pub struct GarbagePlan {
     allowance: GarbageAllowance,
     shares: GarbageShares,
     divide_at: Instant,
+    /// Whether the garbage was within the allowance when that was last divided.
+    had_some_to_spare: bool,
     /// The raw bytes that the allowance comes to.
     allowed_bytes: u64,
 }
@@ -54,9 +56,15 @@ impl SpaceAccounts {
     pub(super) fn watch_garbage(&mut self, now: Instant, volumes: &mut Volumes, writers_are_waiting: bool) {
         let plan = &mut self.garbage;
         plan.allowance.tick(now, writers_are_waiting);
-        if now >= plan.divide_at {
+        // While some of the allowance is unused, each volume may have far more than its part. A fast one can take it all in a moment.
+        let has_run_out = plan.had_some_to_spare && volumes.garbage_bytes() > plan.allowed_bytes;
+        let is_due = now >= plan.divide_at;
+        if is_due {
             plan.divide_at = now + DIVIDE_EVERY;
             volumes.age_write_histories();
+        }
+        if is_due || has_run_out {
+            plan.had_some_to_spare = volumes.garbage_bytes() <= plan.allowed_bytes;
             let histories: Vec<_> = volumes.iter().map(|(_, volume)| WriteHistory::of(volume)).collect();
             plan.shares = GarbageShares::among(&histories, self.summary.garbage_allowance.into());
         }
@@ -112,7 +120,9 @@ impl SpaceAccounts {
         is_short_of_room: bool,
     ) -> f64 {
         // An owner reports its garbage late, so the figure may still count extents that have shrunk or gone.
-        let live_bytes = extents.raw_bytes().saturating_sub(volumes.garbage_bytes());
+        // The allowance admits no write, and falls at once if room is short. By the certain garbage alone it would be too low.
+        let guessed_bytes = volumes.doubtful_garbage_bytes() / 2;
+        let live_bytes = extents.raw_bytes().saturating_sub(volumes.garbage_bytes() + guessed_bytes);
         let log_bytes = extents.open_raw_bytes();
         let suspect_bytes = at_risk_bytes(nodes);
         let mut is_tight = volumes.copies_in_use().any(|copies| self.level(copies).is_tight());
@@ -126,7 +136,8 @@ impl SpaceAccounts {
                 is_tight = true;
                 kept_bytes += suspect_bytes;
             }
-            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes(volumes));
+            let reachable_bytes =
+                raw(level.free_bytes).saturating_add(self.returning_bytes(volumes) + guessed_bytes);
             let tolerated_losses = usize::from(copies) - 1;
             let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
             let spare_bytes = reachable_bytes.saturating_sub(kept_bytes);

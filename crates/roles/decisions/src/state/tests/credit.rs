@@ -50,7 +50,9 @@ fn a_volume_with_a_rejected_note_is_in_doubt_and_takes_no_checkpoint() {
     let (extent, _) = rig.open(owned, Purpose::Growth).unwrap();
     hand_in(&mut rig, session, owned.volume, 65);
     let Owned { volume, epoch } = owned;
-    rig.cell.seal(Seal { volume, epoch, lengths: vec![(extent.number, 1)], garbage: Garbage(0) }).unwrap();
+    rig.cell
+        .seal(Seal { volume, epoch, lengths: vec![(extent.number, 1)], garbage: Garbage::exactly(0) })
+        .unwrap();
     assert!(rig.cell.volumes.is_in_doubt(volume));
     let commit = rig.commit_call(owned, Vec::new());
     assert_eq!(rig.cell.commit(commit).err(), Some(Refusal::NotOwner));

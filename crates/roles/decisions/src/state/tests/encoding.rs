@@ -227,12 +227,12 @@ fn under_pressure_young_extents_are_left_to_the_cleaner_while_there_is_much_garb
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 64);
     while !rig.cell.space.is_tight() {
-        rig.cell.set_garbage(owned.volume, Garbage(rig.cell.extents.raw_bytes() / 3 * 2));
+        rig.cell.set_garbage(owned.volume, Garbage::exactly(rig.cell.extents.raw_bytes() / 3 * 2));
         rig.write(owned, 1);
     }
     rig.run(2.0);
     assert_eq!(encoded(&mut rig), 0);
-    rig.cell.set_garbage(owned.volume, Garbage(0));
+    rig.cell.set_garbage(owned.volume, Garbage::exactly(0));
     rig.run(2.0);
     assert!(encoded(&mut rig) > 0);
 }

@@ -64,7 +64,8 @@ impl Rig {
         self.cell.create_snapshots(&call).unwrap();
         let cut = self.orders(self.cell.owner_of(head.volume).unwrap()).remove(0).id;
         let (commit, at) = (self.commit_of_all(head), self.cell.volumes[head.volume].record.next_extent);
-        let committed = self.cell.commit_cut(CommitCut { commit, cut, at, snapshot_garbage: Garbage(0) });
+        let committed =
+            self.cell.commit_cut(CommitCut { commit, cut, at, snapshot_garbage: Garbage::exactly(0) });
         assert!(matches!(committed, Ok(CutCommitted::Done(_))));
         self.cell.create_snapshots(&call).unwrap();
         self.flush();
@@ -73,7 +74,7 @@ impl Rig {
 
     pub fn output_call(&mut self, Owned { volume, epoch }: Owned, rectangle: Rectangle) -> OpenOutput {
         let serial = self.open_call(Owned { volume, epoch }, Purpose::Gc).number.0;
-        let (avoid, garbage) = (vec![], Garbage(0));
+        let (avoid, garbage) = (vec![], Garbage::exactly(0));
         let (gate, worker) = (gate(), Worker::FLUSHER);
         OpenOutput {
             gate,
@@ -139,7 +140,7 @@ impl Rig {
             epoch,
             replacement,
             output: output.map(contents),
-            garbage: Garbage(0),
+            garbage: Garbage::exactly(0),
         }
     }
 

@@ -30,7 +30,7 @@ fn overwritten() -> (Rig, [Owned; 2]) {
     let mut rig = Rig::new(&[256; 4]);
     let volumes = ["first", "second"].map(|name| another_volume(&mut rig, name, copies(2)));
     rig.fill(volumes[0]);
-    rig.cell.set_garbage(volumes[0].volume, Garbage(u64::MAX));
+    rig.cell.set_garbage(volumes[0].volume, Garbage::exactly(u64::MAX));
     take_all(&mut rig, volumes[0], Purpose::Writes);
     (rig, volumes)
 }
@@ -40,7 +40,7 @@ fn a_log_gets_its_turn_although_another_always_asks_first_when_room_comes_back()
     let mut rig = Rig::new(&[256; 4]);
     let [quick, slow] = ["quick", "slow"].map(|name| another_volume(&mut rig, name, copies(2)));
     rig.fill(quick);
-    rig.cell.set_garbage(quick.volume, Garbage(u64::MAX));
+    rig.cell.set_garbage(quick.volume, Garbage::exactly(u64::MAX));
     let mut written = take_all(&mut rig, quick, Purpose::Writes);
     for tenth in 1..900 {
         rig.run(0.1);

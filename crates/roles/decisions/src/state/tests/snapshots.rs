@@ -73,7 +73,7 @@ impl Rig {
         let commit =
             Commit { holding: self.holding(head.volume, used), ..self.commit_call(head, Vec::new()) };
         let at = self.cell.volumes[head.volume].record.next_extent;
-        CommitCut { commit, cut, at, snapshot_garbage: Garbage(0) }
+        CommitCut { commit, cut, at, snapshot_garbage: Garbage::exactly(0) }
     }
 
     pub fn cut(&mut self, head: Owned, cut: CutId, used: &[Extent]) {
@@ -122,7 +122,7 @@ impl Rig {
     ) -> Result<(), Refusal> {
         let (delete, holding) =
             (unused.iter().map(|extent| extent.number).collect(), self.holding(volume, used));
-        self.cell.review(Review { volume, epoch, delete, garbage: Garbage(0), holding })?;
+        self.cell.review(Review { volume, epoch, delete, garbage: Garbage::exactly(0), holding })?;
         self.flush();
         Ok(())
     }
@@ -393,7 +393,7 @@ fn an_heir_is_asked_for_a_review_until_it_has_looked_at_all_that_it_has_inherite
     rig.delete_named("v@a");
     let Owned { volume, epoch } = head;
     rig.cell
-        .review(Review { volume, epoch, delete: Vec::new(), garbage: Garbage(0), holding: outdated })
+        .review(Review { volume, epoch, delete: Vec::new(), garbage: Garbage::exactly(0), holding: outdated })
         .unwrap();
     rig.flush();
     rig.fail_over();

@@ -96,7 +96,7 @@ fn as_space_runs_out_new_blocks_stop_first_then_overwrites_then_cleaning_and_nev
         assert_eq!(grade, Grade::Overwrites);
         rig.seal(owned, extent.number, slots(&extent)).unwrap();
         let garbage = rig.cell.volumes.garbage_bytes() + 2 * weir_core::slot::bytes_of(slots(&extent));
-        rig.cell.set_garbage(owned.volume, Garbage(garbage));
+        rig.cell.set_garbage(owned.volume, Garbage::exactly(garbage));
         overwritten.push(extent.number);
     }
     assert_eq!(
@@ -239,7 +239,7 @@ fn garbage_on_lost_nodes_is_not_taken_from_what_the_members_store() {
     let mut rig = Rig::new(&[256; 4]);
     let (_, owned) = rig.attach(copies(3));
     rig.write(owned, 40);
-    rig.cell.set_garbage(owned.volume, Garbage(rig.cell.extents.raw_bytes() / 4 * 3));
+    rig.cell.set_garbage(owned.volume, Garbage::exactly(rig.cell.extents.raw_bytes() / 4 * 3));
     (0..2).for_each(|node| rig.kill(node));
     rig.run(10.0);
     let space = rig.cell.status().space["3"];
@@ -251,7 +251,7 @@ fn the_garbage_of_a_volume_with_no_owner_shrinks_with_it_as_it_is_encoded() {
     let mut rig = Rig::with_keys_before_upgrade(&[256; 8]);
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 16);
-    rig.cell.set_garbage(owned.volume, Garbage(rig.cell.extents.raw_bytes() / 2));
+    rig.cell.set_garbage(owned.volume, Garbage::exactly(rig.cell.extents.raw_bytes() / 2));
     rig.gateways.clear();
     rig.run(15.0);
     rig.fail_over();

@@ -147,7 +147,7 @@ fn squeezes_work_when_the_cell_has_no_room_even_for_overwrites_however_unequal_i
             }
         }
         assert_eq!(frozen.rig.cell.writable_bytes(3), 0);
-        frozen.rig.cell.set_garbage(frozen.snapshot.volume, Garbage(u64::MAX));
+        frozen.rig.cell.set_garbage(frozen.snapshot.volume, Garbage::exactly(u64::MAX));
         (0..8).for_each(|nth| _ = frozen.ask(nth, 199));
         frozen.rig.run(3.0);
         assert!((0..8).all(|nth| frozen.stored_slots(nth) == 201));
@@ -158,7 +158,7 @@ fn squeezes_work_when_the_cell_has_no_room_even_for_overwrites_however_unequal_i
 #[test]
 fn copying_out_takes_nothing_of_the_reserves_though_garbage_is_on_its_way() {
     let mut frozen = Frozen::new(&[24; 5], copies(3), 4);
-    frozen.rig.cell.set_garbage(frozen.snapshot.volume, Garbage(u64::MAX));
+    frozen.rig.cell.set_garbage(frozen.snapshot.volume, Garbage::exactly(u64::MAX));
     while let Some((extent, _)) = frozen.rig.open(frozen.head, Purpose::CopyingOut) {
         frozen.rig.seal(frozen.head, extent.number, crate::extents::slots(&extent)).unwrap();
         frozen.rig.run(0.1);

@@ -1,19 +1,21 @@
 //! The one loop of a head or a snapshot. It sleeps until it is woken, takes the checkpoints, and gives jobs to its
-//! [`workers`].
+//! [`workers`] and extents to its [`counts`].
 
+mod counts;
 mod workers;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join_all, try_join3};
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::{Backoff, Instant};
 use weir_wire::control::{Garbage, Space};
 use weir_wire::types::Worker;
 
+use self::counts::Counts;
 use self::workers::Desk;
 use super::accounting::{Kept, Totals};
 use super::due::Asked;
@@ -54,6 +56,7 @@ pub struct Keeper {
     pub replacer: Replacer,
     sweeper: Sweeper,
     desks: [Desk; Worker::COUNT],
+    counts: Counts,
     next_helper_at: Cell<Instant>,
     pub write_pace: WritePace,
     asked: RefCell<Asked>,
@@ -97,6 +100,7 @@ impl Keeper {
                 setbacks: Default::default(),
             },
             desks: Default::default(),
+            counts: Counts::default(),
             next_helper_at: Cell::default(),
             write_pace: WritePace::default(),
             asked: RefCell::default(),
@@ -137,9 +141,13 @@ impl Keeper {
 
     /// Returns only once the volume has closed.
     pub async fn run(&self) -> Result<(), IoError> {
-        try_join(self.keep_looking(), try_join_all(self.desks.iter().map(|desk| self.keep_working(desk))))
-            .await
-            .map(drop)
+        try_join3(
+            self.keep_looking(),
+            self.keep_counting(),
+            try_join_all(self.desks.iter().map(|desk| self.keep_working(desk))),
+        )
+        .await
+        .map(drop)
     }
 
     async fn keep_looking(&self) -> Result<(), IoError> {
@@ -167,7 +175,7 @@ impl Keeper {
         if at_rest && self.log.has_open_extents() && !self.ownership.lives_on_credit() {
             self.log.quiesce();
         }
-        let has_garbage = self.extents.garbage().0 > 0;
+        let has_garbage = self.extents.garbage().most_bytes() > 0;
         let pause =
             if at_rest && !self.is_putting_off.get() { BETWEEN_LOOKS_AT_REST } else { Duration::ZERO };
         let is_time_to_look = host.now() >= self.next_look_at.get() + pause || is_under_pressure;
@@ -262,6 +270,7 @@ impl Keeper {
         self.is_putting_off.set(totals.dead > totals.floor);
         let must_end_log = match Gate::open(cell.settings().cluster_version) {
             Ok(gate) if self.ownership.takes_requests() => {
+                self.give_out_counts(&kept, totals, allowance);
                 self.give_out_jobs(gate, kept.clone(), totals, allowance, tidying)
             }
             _ => false,

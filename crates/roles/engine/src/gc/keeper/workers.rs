@@ -24,8 +24,8 @@ use crate::scheduler::{Class, Urgency};
 const BETWEEN_LOOKS_AT_WRITERS: Duration = Duration::from_millis(50);
 /// After work that nobody is waiting for, a volume pauses for this many times as long as it took. Volumes that come to
 /// rest together would otherwise take the disks and the gateway from those in use.
-const PAUSE_PER_OPTIONAL_STEP: u32 = 4;
-const LONGEST_STEP: Duration = Duration::from_millis(500);
+pub(super) const PAUSE_PER_OPTIONAL_STEP: u32 = 4;
+pub(super) const LONGEST_STEP: Duration = Duration::from_millis(500);
 /// After the controller has had no room or no spindles for a helper, none is tried for this long.
 const BETWEEN_HELPERS: Duration = Duration::from_millis(300);
 
@@ -48,7 +48,7 @@ impl Desk {
 
 impl Keeper {
     pub(super) fn is_idle(&self) -> bool {
-        self.desks.iter().all(Desk::is_idle)
+        self.desks.iter().all(Desk::is_idle) && self.counts.is_idle()
     }
 
     fn desk_of(&self, worker: Worker) -> &Desk {
@@ -254,7 +254,7 @@ impl Keeper {
         Ok(())
     }
 
-    async fn until_writers_wait(&self) {
+    pub(super) async fn until_writers_wait(&self) {
         while !self.is_under_pressure() && !self.write_pace.is_needed(self.ownership.cell.space().crowding())
         {
             self.ownership.host.sleep(BETWEEN_LOOKS_AT_WRITERS).await;

@@ -37,7 +37,7 @@ fn a_map_that_counts_too_little_closes_its_own_volume_and_deletes_nothing() {
     cluster.process(Gateway(0)).crash();
     let at = |extent, slot| Location::new(ExtentNumber(extent), slot);
     let checkpoint = Root { replay_from: at(2, 0), summary: vec![at(1, 2)], ..Root::default() }.encode();
-    let (volume, garbage) = (cluster.report_on(&broken).info.id, Garbage(0));
+    let (volume, garbage) = (cluster.report_on(&broken).info.id, Garbage::exactly(0));
     let commit = Commit {
         volume,
         epoch: Epoch(1),

@@ -202,7 +202,7 @@ impl Rig {
             serial,
             checkpoint,
             delete,
-            garbage: Garbage(0),
+            garbage: Garbage::exactly(0),
             stored_bytes: 0,
             holding: Default::default(),
         }
