@@ -54,6 +54,7 @@ mod run;
 mod snapshots;
 mod timeline;
 mod trials;
+pub mod unequal;
 
 pub use beyond::run_beyond_tolerance;
 pub use cells::{run_cells, run_cells_with_snapshots};

@@ -67,6 +67,9 @@ struct Kind {
     /// A cell that is full, with snapshots and perhaps a node in maintenance, and with no other fault.
     #[arg(long, group = "twist")]
     full: bool,
+    /// A full cell whose disks mix noise, zeros, text and parts of blocks, and may be very sparse.
+    #[arg(long, group = "twist")]
+    unequal_blocks: bool,
     /// Many volumes that rest between small writes, on nodes with small tables.
     #[arg(long, group = "twist")]
     resting: bool,
@@ -137,6 +140,7 @@ impl Kind {
         weir_linux::keep_spare_blocks();
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
+            _ if self.unequal_blocks => println!("{:?}", weir_sim::unequal::run_with_unequal_blocks(seed)),
             _ if self.backups => weir_sim::backups::run_with_backups(seed),
             _ if self.buckets => weir_sim::backups::run_with_bucket_faults(seed),
             _ if self.hydration => weir_sim::backups::run_with_hydration(seed),
@@ -170,6 +174,7 @@ impl Kind {
             (self.cells, "--cells"),
             (self.snapshots, "--snapshots"),
             (self.full, "--full"),
+            (self.unequal_blocks, "--unequal-blocks"),
             (self.backups, "--backups"),
             (self.buckets, "--buckets"),
             (self.mirrors, "--mirrors"),

@@ -5,7 +5,7 @@ mod boot;
 mod late;
 mod nightly;
 mod peak;
-mod plain_disk;
+pub(crate) mod plain_disk;
 mod rebuild;
 mod retention;
 

@@ -8,6 +8,7 @@ mod layout;
 mod long_stripes;
 mod many_volumes;
 mod metadata_room;
+mod mixed_data;
 mod narrowing;
 mod promised_room;
 mod reservations;
