@@ -46,3 +46,10 @@ To add the rules to `Records::check` would have kept every controller from leadi
 
 The fuzzers have no gateway, so none could bring a move to its later stages. `weir-sim sweep --nonsense` therefore sends the calls, in any order and partly damaged, to cells with real movers. It is not guided by coverage.
 `weir-sim sweep --mixed` checks the copies of every extent after each of twenty commands and losses.
+
+## What was run
+
+The first 121 seeds of `--mixed`, from 83000000 on, had two failures. One is the move above. In seed 83000094 a standby showed its lag although its state had lost blocks, in a build whose mirrors did not yet ask about their states.
+With both changes, 330 seeds from the same number on were clean. The aim had been 2,000. Of `--nonsense`, 80 seeds were clean.
+
+With the fixes switched off together in one build, 18 of the 19 new scenarios failed. The other is that of the template's name, whose fix had been left on.
