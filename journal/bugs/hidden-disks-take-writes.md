@@ -28,7 +28,7 @@ A path that is away for some seconds also moves some pieces needlessly.
 
 ## What remains
 
-The paths are looked at every 5 s. What is written in between is moved with the rest, and does not count as degraded meanwhile.
+The paths are looked at every 5 s. What is written in between is moved with the rest, and does not count as degraded meanwhile. [That window has since been closed.](write-on-a-disk-just-hidden.md)
 
 ## `weir up` let such a node rejoin unasked
 

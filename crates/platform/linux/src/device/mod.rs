@@ -153,6 +153,10 @@ impl BlockDevice for RealDevice {
     }
 
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {
+        // Each commit asks, and to wake another thread would cost far more than the answer.
+        if self.device.has_local_path {
+            return Box::pin(std::future::ready(self.device.is_superseded_at(path.as_ref())));
+        }
         let (device, path) = (self.device.clone(), path.to_owned());
         // An idle node asks this of each disk in turn. The pool would keep a thread for each question, and the crew needs one.
         let (done, answer) = oneshot::channel();

@@ -112,6 +112,13 @@ impl Store {
         self.catalog.borrow_mut().finish_put(put.piece, length, &mut unused)?;
         let committed = self.commit().await;
         self.catalog.borrow_mut().release(unused);
+        if let Some(journal) = self.journal().filter(|journal| journal.permit().is_ok())
+            && !self.confirm_path(&journal).await
+        {
+            // The next start would not find the record there.
+            self.checkpoint(disk, put.class).await.map_err(|_| NodeError::DiskFailed)?;
+        }
+        self.confirm_path(disk).await.then_some(()).ok_or(NodeError::DiskFailed)?;
         // Without the journal, the record is durable only if the spindle has not failed meanwhile.
         committed.and(disk.for_writing(permit).map(drop).map_err(|_| NodeError::DiskFailed))
     }

@@ -134,11 +134,18 @@ impl Room {
             device.write_durably(Class::Client, place.start, vec![part])
         };
         join_all(places.into_iter().map(write)).await.into_iter().collect::<io::Result<()>>()?;
-        device.confirm_label(Class::Client).await
+        device.confirm_label(Class::Client).await?;
+        self.confirm_path().await
     }
 
     pub async fn sync(&self) -> io::Result<()> {
-        self.disk.sync(self.disk.permit()?, Class::Client).await
+        self.disk.sync(self.disk.permit()?, Class::Client).await?;
+        self.confirm_path().await
+    }
+
+    async fn confirm_path(&self) -> io::Result<()> {
+        let is_found = self.store.confirm_path(&self.disk).await;
+        is_found.then_some(()).ok_or_else(|| io::Error::other("its path no longer leads to the disk"))
     }
 
     fn for_writing(&self) -> io::Result<&Device> {

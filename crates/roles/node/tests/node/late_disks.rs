@@ -195,8 +195,8 @@ fn a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path() {
 fn a_hidden_disk_is_reported_until_its_path_leads_to_it_again_and_is_not_replaced() {
     for (path, tier) in [(SPINDLE, Tier::Slow), (FLASH, Tier::Flash)] {
         let mut rig = Rig::small(1);
-        let hidden = rig.drives.cover(path);
         (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        let hidden = rig.drives.cover(path);
         rig.world.run_for(6 * SECOND);
         assert_eq!(rig.next_heartbeat().disks.astray.get().unwrap(), &[path]);
         let add = DiskAction::Add { tier, file_bytes: None, overwrite: true };

@@ -64,7 +64,14 @@ impl Store {
         let needs_receipt = self.commits.uses_secret.get() && !frames.iter().any(EncodedFrame::has_twin);
         for StagedCall { staged, responder, arrived, held_until } in contents.calls {
             let gathered = held_until.min(contents.planned_at) - arrived;
-            let call = Committed { responder, arrived, gathered, sequence: self.commits.durable_sequence() };
+            let spindle = staged.piece.and_then(|id| Some(self.catalog.borrow().piece(id)?.spindle));
+            let call = Committed {
+                responder,
+                arrived,
+                gathered,
+                sequence: self.commits.durable_sequence(),
+                spindle,
+            };
             if !staged.is_wanted(&self.catalog.borrow()) {
                 call.responder.reply(Err(NodeError::Closed));
             } else {

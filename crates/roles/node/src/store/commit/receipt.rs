@@ -10,7 +10,8 @@
 //! Each kind has two places that take turns, so that a power cut never tears the evidence of the last answer.
 //!
 //! The calls also wait for a [look at the label](Device::confirm_label) that began after their commit. It goes on beside
-//! their receipt, and the next commit does not wait for it either.
+//! their receipt, and the next commit does not wait for it either. Then the paths of the journal and of the calls' spindles
+//! must still lead to those disks.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -24,6 +25,7 @@ use weir_device::Device;
 use weir_host::{Instant, Signal};
 use weir_wire::node::{Appended, Class, NodeError};
 
+use crate::format::DeviceId;
 use crate::store::Store;
 use crate::store::append::AppendResponder;
 use crate::store::disk::Disk;
@@ -51,6 +53,8 @@ pub struct Committed {
     pub arrived: Instant,
     pub gathered: Duration,
     pub sequence: u64,
+    /// Where its slots are to go from the journal. A probe has none.
+    pub spindle: Option<DeviceId>,
 }
 
 impl Receipts {
@@ -78,12 +82,16 @@ impl Receipts {
 
 impl Store {
     pub(in crate::store) async fn write_receipts_for_ever(self: Rc<Self>) {
-        let receipts = &self.commits.receipts;
+        let (receipts, mut spindles) = (&self.commits.receipts, Vec::new());
         loop {
             let last = || receipts.awaiting.borrow().back().map(|call| call.sequence);
             let sequence = receipts.is_due.until_some(last).await;
             let journal = self.journal().expect("calls are refused when their journal is given up");
             let needs_receipt = !receipts.are_all_written();
+            spindles.clear();
+            spindles.extend(receipts.awaiting.borrow().iter().filter_map(|call| call.spindle));
+            spindles.sort_unstable();
+            spindles.dedup();
             let prove = async {
                 let device = journal.for_writing(journal.permit()?)?;
                 let receipt =
@@ -91,7 +99,16 @@ impl Store {
                 let (receipt, look) = join(receipt, device.confirm_label(Class::Client)).await;
                 receipt.and(look)
             };
-            self.answer_up_to(sequence, self.host.promptly(prove).await.is_ok());
+            let is_proven = self.host.promptly(prove).await.is_ok() && self.confirm_path(&journal).await;
+            let mut astray = Vec::new();
+            for disk in spindles.iter().filter_map(|&id| self.disk_with(id)) {
+                if !self.confirm_path(&disk).await {
+                    astray.push(disk.id);
+                }
+            }
+            self.answer_up_to(sequence, |call| {
+                is_proven && call.spindle.is_none_or(|id| !astray.contains(&id))
+            });
         }
     }
 
@@ -110,13 +127,13 @@ impl Store {
     }
 
     pub(in crate::store) fn refuse_calls_without_receipt(&self) {
-        self.answer_up_to(u64::MAX, false);
+        self.answer_up_to(u64::MAX, |_| false);
     }
 
-    fn answer_up_to(&self, sequence: u64, is_acknowledged: bool) {
+    fn answer_up_to(&self, sequence: u64, is_acknowledged: impl Fn(&Committed) -> bool) {
         let (mut awaiting, now) = (self.commits.receipts.awaiting.borrow_mut(), self.host.now());
         while let Some(call) = awaiting.pop_front_if(|call| call.sequence <= sequence) {
-            match is_acknowledged {
+            match is_acknowledged(&call) {
                 true => self.acknowledge(call, now),
                 false => call.responder.reply(Err(NodeError::DiskFailed)),
             }

@@ -272,10 +272,33 @@ fn deleted_disks_get_no_new_data_and_lose_what_they_hold_to_others() {
 }
 
 #[test]
+fn no_write_is_acknowledged_on_a_disk_that_has_just_been_hidden() {
+    for part in ["slow", "flash", ""] {
+        let cluster = Cluster::new(1, Shape::roomy(7));
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1);
+        let [one, other] = cluster.first_extent_nodes()[..] else { unreachable!() };
+        for (path, _) in cluster.disks[one].all().iter().filter(|(path, _)| path.starts_with(part)) {
+            cluster.cover_disk(one, path);
+        }
+        guest.write(0..1);
+        let homes = cluster.extents().pop().unwrap().nodes;
+        assert!(!homes.contains(&Node(one).to_string()), "the write has a copy on a hidden disk: {part}");
+
+        cluster.restart(Node(one));
+        cluster.process(Node(other)).crash();
+        guest.verify(0..1);
+    }
+}
+
+#[test]
 fn writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left() {
     for (nodes, spindles, blocks) in [(3, 2, 3 * BLOCKS), (2, 1, 256), (3, 1, 256), (5, 1, 256)] {
         let (cluster, volume) = cluster_with_spindles(5, spindles, blocks);
         let (guest, path) = (cluster.attach(&volume, 0), first_spindle(&cluster, 0));
+        // The idle volume's checkpoint is due now. It would wait too, and use up the time for which writes do.
+        cluster.world.run_for(5 * SECOND);
         let hidden = Vec::from_iter((0..nodes).map(|node| cluster.disks[node].cover(&path)));
         cluster.world.run_for(120 * SECOND);
         let (mut write, goes_on) = (Box::pin(guest.begin_write(0..1)), spindles > 1 || nodes <= 2);
