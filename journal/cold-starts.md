@@ -36,6 +36,8 @@ A blank recorder has been heard, so the new rule never waits for it. We first mi
 The seeds found that, and such a node now reports that it has read all its disks and they are blank. The older rule stays beneath it, and still stops a cell of three with one blank node, or of five with two.
 To drop that would serve older bytes after one machine has gone back while another has not mounted its disks, which 0.3.1 survives.
 
+Since 0.5.0 that report [counts for nothing](bugs/unmounted-node-was-heard.md), and [the word is part of the roster's rule](bugs/small-cell-without-its-store.md).
+
 ## The word
 
 | Option | Verdict |

@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::AfterBlackout;
+
 /// The most failure domains that any policy can lose.
 const MOST_FAILURES: usize = 2;
 /// This many domains outlast two that are away together with two whose disks have gone back.
@@ -30,10 +32,12 @@ pub struct Roster<M> {
 /// What a new leader has heard from a recorder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hearing {
-    /// It is silent, or has a copy that cannot be read.
+    /// It is silent, has not found its disks, or has a copy that cannot be read.
     Nothing,
-    /// It has answered that it has no copy, or an operator has said not to wait for it.
+    /// It has all its disks and no copy, or an operator has left its copy out.
     Blank,
+    /// It has shown no copy, and an operator has said to go on by what the others have.
+    Excused,
     /// It has a copy, but that may have gone back while the recorder was stopped.
     AfterRestart,
     Certain,
@@ -101,8 +105,12 @@ impl<M: Clone + Ord> Panel<M> {
     }
 
     fn has_heard_enough(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
-        let unheard = self.count(|member| matches!(hearing(member), Hearing::Nothing | Hearing::Blank));
-        let gone_back = self.count(|member| hearing(member) == Hearing::AfterRestart).min(self.may_go_back());
+        let unheard =
+            self.count(|member| !matches!(hearing(member), Hearing::AfterRestart | Hearing::Certain));
+        // To excuse all of those is to take the others' disks for current.
+        let is_vouched_for = unheard == self.count(|member| hearing(member) == Hearing::Excused);
+        let may_go_back = if is_vouched_for { 0 } else { self.may_go_back() };
+        let gone_back = self.count(|member| hearing(member) == Hearing::AfterRestart).min(may_go_back);
         unheard == 0 || unheard + self.given_up.len() + gone_back < self.savers()
     }
 
@@ -141,6 +149,12 @@ impl<M: Clone + Ord> Roster<M> {
     /// have gone back than the roster outlasts.
     pub fn has_heard_enough(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
         self.panels().all(|panel| panel.has_heard_enough(&hearing))
+    }
+
+    /// Whether a term may begin on the best copy that has been shown. That is the same whether the store has it already, or is
+    /// to be recovered from it.
+    pub fn lets_begin(&self, after_blackout: AfterBlackout, hearing: impl Fn(&M) -> Hearing) -> bool {
+        self.has_heard_enough(&hearing) && (after_blackout == AfterBlackout::GoOn || !self.is_cold(&hearing))
     }
 
     /// Whether a leader may let gateways read by changes that are not saved, once these recorders know that it does.
@@ -260,6 +274,21 @@ mod tests {
                 let is_any_silent = (0..domains * each).any(|member| hearing(&member) == Nothing);
                 let may_all_have_forgotten = roster.is_saved(|member| hearing(member) != Certain);
                 assert_eq!(roster.is_cold(hearing), is_any_silent && may_all_have_forgotten);
+            }
+        }
+    }
+
+    #[test]
+    fn a_word_lets_a_cold_start_go_on_without_any_members_that_are_no_quorum() {
+        for (roster, domains, each) in rosters() {
+            for away in 1..1u32 << (domains * each) {
+                let lets_begin = |how| {
+                    let hearing =
+                        |member: &u32| if among(away)(member) { how } else { Hearing::AfterRestart };
+                    roster.lets_begin(AfterBlackout::Wait, hearing)
+                };
+                assert!(!lets_begin(Hearing::Nothing));
+                assert_eq!(lets_begin(Hearing::Excused), !roster.is_saved(among(away)));
             }
         }
     }

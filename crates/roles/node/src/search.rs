@@ -15,7 +15,7 @@ use weir_device::{Device, Tier};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::control::HEARTBEAT_INTERVAL;
-use weir_wire::control::rejoin::{CannotRejoin, RecordedDisks, ReportBlank, WhichDisks};
+use weir_wire::control::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
 
 use crate::disks::Disks;
 use crate::format::{DeviceId, Label};
@@ -56,7 +56,6 @@ struct Found {
     /// The identity and the [opening](Device::opening) of each device whose label has another tier than its path.
     in_other_tier: Vec<(DiskId, u64)>,
     unopened: Vec<(String, io::Error)>,
-    has_unreadable_label: bool,
 }
 
 impl Found {
@@ -133,17 +132,12 @@ impl Search {
     /// Returns once there is a store to offer the controller, however long that takes. Call it again if that one is turned away.
     pub async fn next_store(&mut self, disks: &Disks) -> Result<Rc<Store>, StartError> {
         let controllers = Controllers::new(&self.host, &self.config.controllers);
-        // These have connections of their own, since an earlier release hangs up.
-        let listeners = Rc::new(Controllers::new(&self.host, &self.config.controllers));
         loop {
             let straggler = std::mem::replace(&mut self.straggler, Straggler::Await);
             let found = self.look(disks, straggler).await;
             let chosen = self.choose(&controllers, &found).await?;
             self.last_error.replace(controllers.last_error());
-            let Some((node, founding)) = chosen else {
-                self.report_if_blank(&listeners, &found);
-                continue;
-            };
+            let Some((node, founding)) = chosen else { continue };
             found.unopened.iter().for_each(|(path, why)| tracing::error!("cannot open {path}: {why}"));
             self.tried = found.devices_of(node);
             // A node that is let rejoin may have nothing to begin on until a late disk has come.
@@ -160,18 +154,6 @@ impl Search {
                 Err(error) if founding == Founding::WithAny => self.give_leave_back(node, &error).await,
                 Err(error) => return Err(error.into()),
             }
-        }
-    }
-
-    fn report_if_blank(&self, controllers: &Rc<Controllers>, found: &Found) {
-        let is_unused = |label: &Label| Some(label.node) == self.unused;
-        if found.unopened.is_empty()
-            && !found.has_unreadable_label
-            && found.labels.iter().chain(&found.unnamed).all(is_unused)
-        {
-            let (controllers, call) =
-                (controllers.clone(), ReportBlank { gate: Gate::early(), name: self.config.name.clone() });
-            self.host.spawn(async move { drop(controllers.try_each(&call, ANSWERED_WITHIN).await) });
         }
     }
 
@@ -192,8 +174,7 @@ impl Search {
         let recorded = self.recorded.as_ref().filter(|it| it.list_changes > Some(0));
         let (devices, unopened) = disks.open_all(recorded.map_or(&[], |it| &it.paths)).await;
         let labels = straggler.read_all(&self.host, devices.iter().map(|it| (it, read_label(it)))).await;
-        let mut found =
-            Found { unopened, has_unreadable_label: labels.iter().any(Result::is_err), ..Found::default() };
+        let mut found = Found { unopened, ..Found::default() };
         for (device, label) in devices.into_iter().zip(labels.into_iter().map(Result::unwrap_or_default)) {
             let misplaced = label.filter(|label| label.tier != device.config().tier);
             found.in_other_tier.extend(misplaced.map(|label| (label.node, device.opening())));

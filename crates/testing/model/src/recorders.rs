@@ -11,7 +11,7 @@
 
 use stateright::{Model, Property};
 use weir_core::compat::Gate;
-use weir_core::{Hearing, MetadataVersion, Panel, Roster, StoreId, TermNonce};
+use weir_core::{AfterBlackout, Hearing, MetadataVersion, Panel, Roster, StoreId, TermNonce};
 use weir_wire::recorder::{
     Ballot, Canvass, CopyId, Kept, Label, Mandate, Promise, Record, Recorder, RecorderError,
 };
@@ -45,6 +45,10 @@ pub enum Flaw {
     FillsAnyBlankRecorder,
     /// A cold start does not wait for the silent recorders.
     GoesOnAfterABlackout,
+    /// A recorder that runs, and has not found its disks, counts as blank.
+    HearsRecordersWithoutDisks,
+    /// An operator's word lets any one recorder stand for all.
+    AWordExcusesAQuorum,
     /// A change counts as saved while the store names no recorders.
     ConfirmsWithoutRecorders,
     /// A store that names no recorders is validated by a majority of its nodes.
@@ -71,6 +75,8 @@ pub struct Recording {
     /// Any number of disks may go back, together with the store, in a blackout that ends every leader. One recorder is left
     /// with the last saved change.
     pub has_blackout: bool,
+    /// No disk goes back in the blackout, and afterwards an operator excuses whichever recorders have shown no copy.
+    pub has_word: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -256,8 +262,11 @@ impl Recording {
 
     fn hearing(&self, state: &State, group: Group, recorder: usize) -> Hearing {
         let disk = state.disks[recorder];
-        match disk.copy {
-            _ if !group.has(recorder) => Hearing::Nothing,
+        let is_excused = self.has_word && state.has_had_blackout;
+        match disk.copy.filter(|_| group.has(recorder)) {
+            None if is_excused && self.has(Flaw::AWordExcusesAQuorum) => Hearing::Certain,
+            None if is_excused => Hearing::Excused,
+            _ if !group.has(recorder) && !self.has(Flaw::HearsRecordersWithoutDisks) => Hearing::Nothing,
             None if !self.has(Flaw::BlankRecordersCount) => Hearing::Blank,
             Some(_) if disk.has_restarted && !self.has(Flaw::RestartsAreIgnored) => Hearing::AfterRestart,
             _ => Hearing::Certain,
@@ -274,7 +283,7 @@ impl Recording {
             _ => {
                 let hearing = |&recorder: &usize| self.hearing(state, group, recorder);
                 let waits = self.has_blackout && !self.has(Flaw::GoesOnAfterABlackout);
-                roster.has_heard_enough(hearing) && !(waits && roster.is_cold(hearing))
+                roster.lets_begin(if waits { AfterBlackout::Wait } else { AfterBlackout::GoOn }, hearing)
             }
         }
     }
@@ -413,8 +422,10 @@ impl Model for Recording {
                 .filter(|&entry| entry != state.stores[0] || self.has_two_stores);
             steps.extend(others.map(|entry| Step::ReplaceStore { entry }));
         }
-        if self.has_blackout && !state.has_had_blackout {
-            steps.extend(self.groups().map(|gone_back| Step::BlackOut { gone_back }));
+        match self.has_word {
+            _ if !self.has_blackout || state.has_had_blackout => {}
+            true => steps.push(Step::BlackOut { gone_back: Group::default() }),
+            false => steps.extend(self.groups().map(|gone_back| Step::BlackOut { gone_back })),
         }
         for recorder in 0..self.recorders() {
             if state.old_disks < self.old_disks {

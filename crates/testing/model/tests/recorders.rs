@@ -15,6 +15,7 @@ fn among(recorders: usize) -> Recording {
         old_disks: 0,
         blank_disks: 0,
         has_blackout: false,
+        has_word: false,
         flaw: None,
     }
 }
@@ -40,6 +41,10 @@ fn in_a_blackout(recorders: usize) -> Recording {
     Recording { commits: 2, replaced_stores: 1, has_blackout: true, ..among(recorders) }
 }
 
+fn at_a_word(recorders: usize) -> Recording {
+    Recording { has_word: true, ..in_a_blackout(recorders) }
+}
+
 fn assert_holds(model: Recording) {
     let checker = model.clone().checker().threads(4).spawn_bfs().join();
     println!("{model:?}: {} states", checker.unique_state_count());
@@ -61,6 +66,12 @@ fn four_recorders_keep_what_was_saved_with_an_old_and_a_blank_disk() {
 #[test]
 fn a_cold_start_finds_what_was_saved_however_many_disks_have_gone_back() {
     assert_holds(in_a_blackout(4));
+}
+
+#[test]
+fn a_word_loses_nothing_with_the_store_or_without_it_if_no_disk_has_gone_back() {
+    assert_holds(Recording { blank_disks: 1, ..at_a_word(3) });
+    assert_holds(at_a_word(4));
 }
 
 #[test]
@@ -124,6 +135,8 @@ fn each_planted_flaw_loses_what_was_saved() {
             KEEPS_SAVED,
         ),
         (Flaw::GoesOnAfterABlackout, in_a_blackout(4), KEEPS_SAVED),
+        (Flaw::HearsRecordersWithoutDisks, in_a_blackout(4), RECOVERS_ALL),
+        (Flaw::AWordExcusesAQuorum, at_a_word(3), RECOVERS_ALL),
         (Flaw::RecoversByTheFirstRoster, changing(), RECOVERS_ALL),
         (Flaw::AbsenceIsIgnored, with_old_disk(3), SAVES_ONE_HISTORY),
         (Flaw::FillsAnyBlankRecorder, Recording { blank_disks: 1, ..with_two_stores(3) }, SAVES_ONE_HISTORY),

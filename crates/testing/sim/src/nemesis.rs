@@ -147,8 +147,12 @@ impl<'a> Nemesis<'a> {
     pub fn heal_and_settle(&mut self) {
         tracing::info!("the faults are over");
         self.heals.clear();
-        (self.rolled_back, self.store_loss) = (None, None);
         let harmed = std::mem::take(&mut self.harmed);
+        if self.store_loss.is_some() {
+            // No store may be there to let them rejoin, and until then they have not been heard.
+            self.destroyed_in_blackout.extend(harmed.iter().map(|&node| Machine::Node(node).to_string()));
+        }
+        (self.rolled_back, self.store_loss) = (None, None);
         for &node in &harmed {
             // Damage to what a node reads only at its start must show now, so the node is restarted.
             self.cluster.process(Machine::Node(node)).lose_power();

@@ -18,8 +18,7 @@ pub struct WhichDisks {
     pub found: DiskId,
 }
 
-/// A node that keeps waiting says this too, if it has read all its disks and they are blank. It then has no copy of the metadata,
-/// and a cold start does not wait for it. A controller of the last release hangs up on this.
+/// A node of release 0.4.0 says this if it finds only blank disks. It counts for nothing, since a late mount looks the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportBlank {
     pub gate: Gate<11>,

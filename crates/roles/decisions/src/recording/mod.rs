@@ -12,6 +12,7 @@
 //!
 //! [`Roster`] has the quorums, and `weir-model` checks the steps.
 
+mod absences;
 mod candidates;
 mod delegation;
 mod reports;
@@ -19,12 +20,13 @@ mod reports;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use absences::Absences;
 pub use candidates::{Candidate, Fitness, choose_panel, reopen_cramped_seats};
 use delegation::Delegation;
 pub use delegation::DueRoll;
 pub use reports::{Reports, Unverified};
 use weir_core::compat::Gate;
-use weir_core::{AfterBlackout, Hearing, MetadataVersion, Panel, Roster};
+use weir_core::{Hearing, MetadataVersion, Panel, Roster};
 use weir_host::Instant;
 use weir_wire::recorder::{Ballot, Pace};
 
@@ -212,17 +214,11 @@ impl Recording {
     }
 
     /// Takes the next steps of a term whose store lacks nothing that any recorder has shown.
-    pub fn advance(&mut self, cx: &Context, excused: &[String]) {
+    pub fn advance(&mut self, cx: &Context, absences: &Absences) {
         let (store, reports) = (cx.metadata_version.store, &self.reports);
         let has_heard_enough = |ballot| {
-            let hearing = |name: &String| match reports.hearing(name, store, ballot) {
-                Hearing::Nothing if excused.contains(name) => Hearing::Blank,
-                hearing => hearing,
-            };
-            let goes_on = cx.config.after_blackout == AfterBlackout::GoOn;
-            self.roster
-                .iter()
-                .all(|roster| roster.has_heard_enough(hearing) && (goes_on || !roster.is_cold(hearing)))
+            let hearing = |name: &String| absences.or(name, reports.hearing(name, store, ballot));
+            self.roster.iter().all(|roster| roster.lets_begin(cx.config.after_blackout, hearing))
         };
         if self.stage == Stage::Asking && has_heard_enough(None) && self.unheard_founders().next().is_none() {
             let number = (reports.highest_ballot() + 1).max(cx.term.0.saturating_mul(BALLOTS_PER_TERM));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::{Hearing, MetadataVersion, StoreId};
+use weir_core::{DiskId, Hearing, MetadataVersion, StoreId};
 use weir_host::Instant;
 use weir_wire::recorder::{Ballot, Label, Standing, UnsavedUses};
 
@@ -44,6 +44,8 @@ pub enum Unverified {
 struct Caller {
     /// Its disks have been in a cell that had recorders, or was about to.
     may_have_copy: bool,
+    /// The identity of its disks, if it lacks none of them.
+    whole_disks: Option<DiskId>,
     address: String,
     called_at: Instant,
     has_been_asked: bool,
@@ -56,8 +58,6 @@ pub struct Reports {
     all: BTreeMap<String, Report>,
     /// The nodes that call this controller, whether or not it accepts them.
     callers: BTreeMap<String, Caller>,
-    /// When each node last said that its disks are blank. Such a node waits to rejoin, and takes no calls.
-    blank: BTreeMap<String, Instant>,
     /// For each recorder, a revision that it is to reach, and when that was set.
     goals: BTreeMap<String, (u64, Instant)>,
     /// The labels whose copies have turned out to be something else.
@@ -69,27 +69,32 @@ pub struct Reports {
 
 impl Reports {
     /// Returns whether the node is new.
-    pub fn note_caller(&mut self, now: Instant, name: &str, address: &str, may_have_copy: bool) -> bool {
-        self.blank.remove(name);
+    pub fn note_caller(
+        &mut self,
+        now: Instant,
+        name: &str,
+        address: &str,
+        may_have_copy: bool,
+        whole_disks: Option<DiskId>,
+    ) -> bool {
         if let Some(caller) = self.callers.get_mut(name) {
             address.clone_into(&mut caller.address);
             (caller.called_at, caller.may_have_copy) = (now, may_have_copy);
+            if std::mem::replace(&mut caller.whole_disks, whole_disks) != whole_disks {
+                // That it has no copy was said of other disks.
+                self.all.retain(|other, it| other != name || it.label.is_some() || it.obeyed.is_some());
+            }
             return false;
         }
         let caller = Caller {
             may_have_copy,
+            whole_disks,
             address: address.into(),
             called_at: now,
             has_been_asked: false,
             failures: None,
         };
         self.callers.len() < MAX_NODES && self.callers.insert(name.into(), caller).is_none()
-    }
-
-    pub fn note_blank(&mut self, now: Instant, name: String) {
-        if self.blank.len() < MAX_NODES {
-            self.blank.insert(name, now);
-        }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = &String> {
@@ -130,7 +135,6 @@ impl Reports {
     /// Drops what is known of the nodes that no longer call, or are no longer called.
     pub fn prune(&mut self, now: Instant, is_called: impl Fn(&String) -> bool) {
         self.callers.retain(|_, caller| now - caller.called_at < CALLER_COUNTS_FOR);
-        self.blank.retain(|_, said_at| now - *said_at < CALLER_COUNTS_FOR);
         self.all.retain(|name, _| is_called(name));
         self.goals.retain(|name, _| is_called(name));
         self.unverified.retain(|name, _| is_called(name));
@@ -241,17 +245,19 @@ impl Reports {
         self.labels().filter(|(_, label)| label.version.store == store).max_by_key(|(_, label)| label.rank())
     }
 
-    /// With a ballot, the node counts only if it has promised that.
+    /// Whether the node has said that it has no copy of this store, and runs on all of these `disks`. Any others may lie beneath
+    /// a mount that is late.
+    pub fn is_blank(&self, name: &str, store: StoreId, disks: DiskId) -> bool {
+        self.has_shown_all(name)
+            && self.label_of(name).is_none_or(|it| it.version.store != store)
+            && self.callers.get(name).is_some_and(|it| it.whole_disks == Some(disks))
+    }
+
+    /// Returns what the node's copy counts for. With a ballot, it counts only if the node has promised that.
     pub fn hearing(&self, name: &str, store: StoreId, ballot: Option<Ballot>) -> Hearing {
         let counts = self.label_of(name).is_some_and(|label| label.version.store == store)
             && ballot.is_none_or(|ballot| self.has_promised(name, ballot));
         match self.all.get(name).filter(|_| counts) {
-            None if self.has_shown_all(name)
-                && self.label_of(name).is_none_or(|it| it.version.store != store) =>
-            {
-                Hearing::Blank
-            }
-            None if self.blank.contains_key(name) && !self.has_answered(name) => Hearing::Blank,
             None => Hearing::Nothing,
             Some(report) if report.has_restarted => Hearing::AfterRestart,
             Some(_) => Hearing::Certain,

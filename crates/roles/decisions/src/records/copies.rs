@@ -1,7 +1,9 @@
 //! What a recovery reads and changes in a state that no controller runs on yet.
 
+use std::collections::BTreeMap;
 use weir_core::compat::Gate;
-use weir_core::{CellId, NodeId, PieceId, Roster};
+
+use weir_core::{CellId, DiskId, NodeId, PieceId, Roster};
 
 use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, RosterRecord, put};
 
@@ -14,8 +16,8 @@ const UNSAVED_VOLUMES: u64 = 1 << 20;
 pub struct CopySummary {
     pub cell: Option<CellId>,
     pub roster: Option<Roster<String>>,
-    /// The nodes that have not been forgotten.
-    pub nodes: Vec<String>,
+    /// The nodes that have not been forgotten, and the identity of each one's disks.
+    pub nodes: BTreeMap<String, DiskId>,
     /// The callers whose objections do not count.
     pub dismissed: Vec<String>,
     pub has_unfinished_restore: bool,
@@ -31,7 +33,7 @@ impl CopySummary {
             cell: records.cell.as_ref().map(|cell| cell.id),
             supersedes_copies: records.roster.as_ref().is_some_and(|record| record.supersedes_copies),
             roster: records.roster.and_then(|record| record.roster),
-            nodes: nodes.map(|node| node.profile.name).collect(),
+            nodes: nodes.map(|node| (node.profile.name, node.disk)).collect(),
             dismissed: records
                 .cell
                 .as_ref()

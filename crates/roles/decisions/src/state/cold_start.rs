@@ -50,12 +50,10 @@ impl ControllerState {
         Ok(())
     }
 
-    /// In a small cell even one disk that has gone back would make a quorum with the silent nodes. The word then says that the
-    /// store is current all the same.
+    /// A store is one more copy, so the word may let it go on even if the recorders that have lost theirs are a quorum.
     fn dismiss_recorders_if_needed(&mut self, without: &[String]) -> Result<(), AdminError> {
-        let Some(roster) = self.recording().roster() else { return Ok(()) };
-        let is_needed =
-            !self.suffices(roster, self.cx.metadata_version.store, &[]) || self.awaits_more_recorders();
+        let Some(roll) = self.roll_of_store() else { return Ok(()) };
+        let is_needed = !self.suffices(&roll, without, &[]) || self.awaits_more_recorders();
         let unheard = self.unheard_recorders();
         if is_needed && self.awaits_validation() && unheard.iter().all(|name| without.contains(name)) {
             self.give_up_copies(&unheard)?;

@@ -31,13 +31,9 @@ impl ControllerState {
     /// The objections wait until the recorders would validate the store, since a recovery needs no operator before that.
     /// Each is named for its revision, so that to dismiss it excuses no later loss.
     pub(super) fn raise_objections_of_controllers(&mut self) {
-        let store = self.cx.metadata_version.store;
-        let (recording, reports) = (self.recording(), &self.recording().reports);
         let would_be_validated = || {
-            recording.has_ballot()
-                || recording
-                    .roster()
-                    .is_none_or(|it| it.has_heard_enough(|name| reports.hearing(name, store, None)))
+            self.recording().has_ballot()
+                || self.roll_of_store().is_none_or(|roll| self.has_heard_enough(&roll))
         };
         if self.lacked_versions.is_empty() || !would_be_validated() {
             return;

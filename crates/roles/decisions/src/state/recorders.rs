@@ -8,6 +8,7 @@ use weir_core::compat::Gate;
 use weir_core::{AfterBlackout, NodeId, Panel};
 use weir_wire::control::{Heartbeat, NodeProfile};
 use weir_wire::recorder::{Ballot, Delegated, Label, Standing};
+use weir_wire::types::disk::DiskReport;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -44,15 +45,10 @@ impl ControllerState {
             let counts = |store| store == self.cx.metadata_version.store || self.cell.has_never_had_volumes();
             let may_have_copy = beat.disks.cluster_version.get().is_some()
                 && beat.seen.is_some_and(|seen| counts(seen.store));
-            let is_new = self.nodes.recording.reports.note_caller(self.cx.now, name, address, may_have_copy);
+            let whole_disks = Some(beat.disk).filter(|_| !beat.disks.each.iter().any(DiskReport::is_lacked));
+            let reports = &mut self.nodes.recording.reports;
+            let is_new = reports.note_caller(self.cx.now, name, address, may_have_copy, whole_disks);
             self.cx.wake_if(is_new);
-        }
-    }
-
-    pub fn note_blank_node(&mut self, name: String) {
-        if !self.is_validated() && name.len() <= MAX_TEXT_BYTES {
-            self.nodes.recording.reports.note_blank(self.cx.now, name);
-            self.review_validation();
         }
     }
 
@@ -126,8 +122,9 @@ impl ControllerState {
         if !self.recording().has_ballot() && must_wait() {
             return;
         }
-        let excused = self.excused_nodes();
-        self.nodes.recording.advance(&self.cx, &excused);
+        let awaited = self.roll_of_store().filter(|_| !self.recording().is_validated());
+        let absences = awaited.map(|roll| self.absences(&roll, self.excused_nodes())).unwrap_or_default();
+        self.nodes.recording.advance(&self.cx, &absences);
         self.nodes.review_grace_period(&mut self.cx, &self.cell);
         self.change_roster();
     }

@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_commands::recovery::{RecoverMetadata, Recovery};
-use weir_core::{AfterBlackout, Hearing, MetadataVersion, PieceId, Restoration, Roster, StoreId};
+use weir_core::{AfterBlackout, DiskId, Hearing, MetadataVersion, PieceId, Restoration, Roster, StoreId};
 use weir_host::Instant;
 use weir_wire::recorder::Label;
 
 use super::ControllerState;
 use crate::cell_info::History;
-use crate::recording::Unverified;
+use crate::recording::{Absences, Unverified};
 use crate::records::CopySummary;
 use crate::verdict::{self, CopyFacts, Heard, OpenRestore, Replacement, StoreFacts, Verdict};
 
@@ -34,6 +34,14 @@ pub struct RecoveryState {
     excused: Option<(Instant, Vec<String>)>,
     /// The silent recorders of the best copy, if only that word is lacking for it to be taken.
     pub(super) excusable: Vec<String>,
+}
+
+/// The recorders that the store or a copy names.
+pub(super) struct Roll<'a> {
+    roster: &'a Roster<String>,
+    store: StoreId,
+    /// It is the store's if there is none.
+    copy: Option<&'a CopySummary>,
 }
 
 impl RecoveryState {
@@ -64,10 +72,9 @@ impl ControllerState {
         self.recovery.excused = Some((self.cx.now, names));
     }
 
-    /// To leave a node out is to excuse it too.
-    pub(super) fn excused_nodes(&self) -> Vec<String> {
-        let recent = self.recovery.excused.iter().filter(|(at, _)| self.cx.now - *at < LEFT_OUT_FOR);
-        recent.flat_map(|(_, names)| names).chain(self.left_out()).cloned().collect()
+    pub(super) fn excused_nodes(&self) -> &[String] {
+        let recent = self.recovery.excused.as_ref().filter(|(at, _)| self.cx.now - *at < LEFT_OUT_FOR);
+        recent.map_or(&[], |(_, names)| names)
     }
 
     pub fn recover_metadata(&mut self, RecoverMetadata { without, .. }: RecoverMetadata) -> Recovery {
@@ -136,9 +143,7 @@ impl ControllerState {
             (Some(recovery), _) => recovery.clone(),
             (None, Some(_)) if !hiding.is_empty() => Recovery::WaitingFor(hiding),
             (None, Some(objector)) => {
-                let roster = self.recording().roster();
-                let mut names =
-                    roster.map_or(Vec::new(), |it| self.awaited_among(it, self.cx.metadata_version.store));
+                let mut names = self.roll_of_store().map_or(Vec::new(), |roll| self.awaited_among(&roll));
                 names.retain(|name| name != objector);
                 names.insert(0, objector.clone());
                 Recovery::Impossible(format!(
@@ -198,9 +203,8 @@ impl ControllerState {
     }
 
     fn unheard_among(&self, roster: &Roster<String>, store: StoreId) -> Vec<String> {
-        let is_unheard = |name: &&String| {
-            matches!(self.recording().reports.hearing(name, store, None), Hearing::Nothing | Hearing::Blank)
-        };
+        let is_unheard =
+            |name: &&String| self.recording().reports.hearing(name, store, None) == Hearing::Nothing;
         roster.members().into_iter().filter(is_unheard).cloned().collect()
     }
 
@@ -248,28 +252,66 @@ impl ControllerState {
         }
     }
 
-    pub(super) fn suffices(&self, roster: &Roster<String>, store: StoreId, without: &[String]) -> bool {
-        let mut roster = roster.clone();
-        without.iter().for_each(|name| _ = roster.give_up(name));
-        roster.has_heard_enough(|name| self.recording().reports.hearing(name, store, None))
+    pub(super) fn roll_of_store(&self) -> Option<Roll<'_>> {
+        Some(Roll { roster: self.recording().roster()?, store: self.cx.metadata_version.store, copy: None })
     }
 
-    /// Returns the members that have not said what they have, and that a recovery waits for until an operator names them.
-    /// The others may all have been given up by a leader that went on with only these.
-    fn awaited_among(&self, roster: &Roster<String>, store: StoreId) -> Vec<String> {
-        let (reports, excused) = (&self.recording().reports, self.excused_nodes());
-        let is_awaited = |name: &&String| {
-            self.cx.config.after_blackout == AfterBlackout::Wait
-                && reports.hearing(name, store, None) == Hearing::Nothing
-                && !excused.contains(name)
+    /// Returns the disks that the node should have. An older store knows better than a copy if it has let the node rejoin since.
+    fn disks_on(&self, roll: &Roll, name: &str) -> Option<DiskId> {
+        let record = self.nodes.named(name).ok().map(|id| &self.nodes[id].record);
+        let Some(copy) = roll.copy else { return Some(record?.disk) };
+        let disks = *copy.nodes.get(name)?;
+        let rejoined =
+            record.filter(|it| it.former_disks.get().is_some_and(|former| former.contains(&disks)));
+        Some(rejoined.map_or(disks, |it| it.disk))
+    }
+
+    pub(super) fn absences(&self, roll: &Roll, excused: &[String]) -> Absences {
+        let reports = &self.recording().reports;
+        let is_blank = |name: &String| {
+            self.disks_on(roll, name).is_some_and(|disks| reports.is_blank(name, roll.store, disks))
         };
-        roster.members().into_iter().filter(is_awaited).cloned().collect()
+        let absence = |name: &String| match excused.contains(name) {
+            true => Some((name.clone(), Hearing::Excused)),
+            false => {
+                (self.left_out().contains(name) || is_blank(name)).then(|| (name.clone(), Hearing::Blank))
+            }
+        };
+        roll.roster.members().into_iter().filter_map(absence).collect()
     }
 
-    fn heard_under(&self, roster: &Roster<String>, store: StoreId) -> Heard {
-        match self.suffices(roster, store, &[]) {
+    fn hearing_on(&self, roll: &Roll, excused: &[String]) -> impl Fn(&String) -> Hearing {
+        let (absences, store) = (self.absences(roll, excused), roll.store);
+        move |name| absences.or(name, self.recording().reports.hearing(name, store, None))
+    }
+
+    pub(super) fn has_heard_enough(&self, roll: &Roll) -> bool {
+        roll.roster.has_heard_enough(self.hearing_on(roll, self.excused_nodes()))
+    }
+
+    /// Whether a term could begin if these nodes were `excused`, and the copies of those that it is `without` given up.
+    pub(super) fn suffices(&self, roll: &Roll, excused: &[String], without: &[String]) -> bool {
+        let mut roster = roll.roster.clone();
+        without.iter().for_each(|name| _ = roster.give_up(name));
+        roster.lets_begin(self.cx.config.after_blackout, self.hearing_on(roll, excused))
+    }
+
+    /// Returns the members that have not said what they have, and that a recovery waits for until an operator names them,
+    /// even after no blackout. The others may all have been given up by a leader that went on with only these.
+    fn awaited_among(&self, roll: &Roll) -> Vec<String> {
+        let hearing = self.hearing_on(roll, self.excused_nodes());
+        let is_awaited = |name: &&String| {
+            self.cx.config.after_blackout == AfterBlackout::Wait && hearing(name) == Hearing::Nothing
+        };
+        roll.roster.members().into_iter().filter(is_awaited).cloned().collect()
+    }
+
+    fn heard_under(&self, roll: &Roll) -> Heard {
+        let suffices = |without| self.suffices(roll, self.excused_nodes(), without);
+        match suffices(&[]) {
+            _ if !self.awaited_among(roll).is_empty() => Heard::TooFew,
             true => Heard::Enough,
-            false => self.last_resort_if(self.suffices(roster, store, self.left_out())),
+            false => self.last_resort_if(suffices(self.left_out())),
         }
     }
 
@@ -308,15 +350,14 @@ impl ControllerState {
         let version = label.version;
         let (heard, unheard) = match &copy.roster {
             Some(roster) => {
-                let (heard, awaited) =
-                    (self.heard_under(roster, version.store), self.awaited_among(roster, version.store));
-                let unheard = self.unheard_among(roster, version.store);
-                let lacks_only_word = heard == Heard::Enough && !awaited.is_empty();
+                let roll = Roll { roster, store: version.store, copy: Some(copy) };
+                let (heard, unheard) = (self.heard_under(&roll), self.unheard_among(roster, version.store));
+                let lacks_only_word = heard == Heard::TooFew && self.suffices(&roll, &unheard, &[]);
                 self.recovery.excusable = if lacks_only_word { unheard.clone() } else { Vec::new() };
-                (if awaited.is_empty() { heard } else { Heard::TooFew }, unheard)
+                (heard, unheard)
             }
             None => {
-                let unheard = self.yet_to_show(copy.nodes.iter());
+                let unheard = self.yet_to_show(copy.nodes.keys());
                 (self.heard_but_for(&unheard), unheard)
             }
         };
@@ -347,20 +388,14 @@ impl ControllerState {
     /// Decides on the store itself, when no better copy has been found.
     pub fn weigh_store(&mut self) -> Option<Replacement> {
         (!self.is_validated() && self.better_copy().is_none()).then_some(())?;
-        let heard = match self.recording().roster() {
-            Some(roster) => self.heard_under(roster, self.cx.metadata_version.store),
-            None => Heard::Enough,
-        };
+        let heard = self.roll_of_store().map_or(Heard::Enough, |roll| self.heard_under(&roll));
         let gives_up_objector = self.cell.objectors().any(|objector| self.left_out().contains(objector));
         let heard = match heard {
             Heard::Enough if gives_up_objector => self.last_resort_if(true),
             Heard::Enough if self.awaits_more_recorders() => self.heard_but_for(&self.unheard_recorders()),
             heard => heard,
         };
-        let store = self.cx.metadata_version.store;
-        let awaits_any =
-            self.recording().roster().is_some_and(|it| !self.awaited_among(it, store).is_empty());
-        self.follow_verdict(None, if awaits_any { Heard::TooFew } else { heard })
+        self.follow_verdict(None, heard)
     }
 
     pub(super) fn facts_of_store(&self) -> StoreFacts {

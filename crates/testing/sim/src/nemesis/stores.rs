@@ -86,7 +86,8 @@ impl Nemesis<'_> {
         }
     }
 
-    /// The other faults end first, so that even a small cell has all its recorders. No operator helps the recovery.
+    /// The other faults end first, so that even a small cell has all its recorders. The operator only gives the word that status
+    /// advises for the destroyed nodes.
     pub(super) fn lose_the_store_and_nodes(&mut self) {
         self.heal_and_settle();
         let (loss, image) = self.pick_a_loss();
@@ -98,6 +99,7 @@ impl Nemesis<'_> {
         }
         tracing::info!(is_erased = loss == Loss::Erased, nodes = ?self.harmed, "losing the store and nodes");
         self.cluster.stores[0].replace(image);
+        self.store_loss = Some(loss);
         self.heal_and_settle();
     }
 

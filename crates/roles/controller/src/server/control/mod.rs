@@ -64,10 +64,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.note_failed_rejoin(call));
             ready(Ok(()))
         }),
-        ControlCall::ReportBlank(call, to) => dispatcher.answer(to, |leader| {
-            leader.decide(|state| state.note_blank_node(call.name));
-            ready(Ok(()))
-        }),
+        ControlCall::ReportBlank(_, to) => dispatcher.answer(to, |_| ready(Ok(()))),
         ControlCall::WhichDisks(call, to) => dispatcher.answer(to, |leader| {
             let name = call.name.clone();
             let tell =

@@ -141,7 +141,7 @@ fn status_names_a_node_that_is_up_and_keeps_failing_to_take_a_copy() {
     let warned =
         [true, false, false, false, false, true, true, true, true, false, false, false].map(|fails| {
             for second in 0..6 {
-                rig.cell.nodes.recording.reports.note_caller(rig.cell.cx.now, "n0", "n0:1", false);
+                rig.cell.nodes.recording.reports.note_caller(rig.cell.cx.now, "n0", "n0:1", false, None);
                 if fails && second == 0 {
                     rig.cell.note_recorder("n0", RecorderEvent::FailedToRecord);
                 }

@@ -119,6 +119,42 @@ fn no_older_bytes_are_served_if_two_of_five_nodes_go_back_with_the_store_and_a_t
     assert_eq!(first_byte(&cluster), Some(NEW));
 }
 
+/// With the store erased, the node even joins it on the disks beneath its mounts.
+#[test]
+fn no_older_bytes_are_served_if_the_only_node_that_has_not_gone_back_starts_before_its_mounts() {
+    for is_erased in [false, true] {
+        let (cluster, client) = written(1, 2);
+        drop(client);
+        cluster.close_volumes();
+        cluster.black_out();
+        let (store, remembered) = (cluster.stores[0].image(), cluster.controllers_disks().clone());
+        let images = Vec::from_iter((0..5).map(|node| cluster.image_of(node)));
+        cluster.heal();
+        write(&cluster, &plain_client(&cluster, 0, "disk"), NEW);
+        let late: usize = cluster.extents().pop().unwrap().nodes[0][1..].parse().unwrap();
+
+        cluster.black_out();
+        (0..5).filter(|&node| node != late).for_each(|node| cluster.roll_back(node, &images[node]));
+        let paths = cluster.disks[late].all().into_iter().map(|(path, _)| path);
+        let hidden = Vec::from_iter(paths.map(|path| (cluster.disks[late].cover(&path), path)));
+        if is_erased {
+            cluster.stores[0].replace(Default::default());
+            cluster.erase_controllers_disks();
+        } else {
+            cluster.stores[0].replace(store);
+            *cluster.controllers_disks() = remembered;
+        }
+        [Controller(0), Node(late)].into_iter().for_each(|machine| cluster.ensure_running(machine));
+        cluster.world.run_for(5 * SECOND);
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+        assert_eq!(first_byte(&cluster), None, "erased: {is_erased}");
+
+        cluster.process(Node(late)).lose_power();
+        hidden.into_iter().for_each(|(drive, path)| cluster.disks[late].uncover(&path, drive));
+        assert_goes_on_with_the_newer_bytes_once_it_has(&cluster, late);
+    }
+}
+
 #[test]
 fn a_state_directory_that_hangs_holds_up_no_write() {
     let (cluster, client) = written(1, 2);

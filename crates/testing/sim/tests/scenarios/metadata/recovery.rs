@@ -762,7 +762,6 @@ again_at_a_word! {
     an_erased_store_gives_no_empty_list_although_the_controllers_have_forgotten_too,
     an_erased_store_that_only_blank_nodes_have_joined_denies_no_volume_and_is_not_called_whole,
     blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one_as_any_blank_node_does,
-    recovery_waits_for_enough_recorders_and_names_them,
     twelve_nodes_in_four_domains_serve_after_a_blackout_without_two_that_hold_nothing,
     what_a_repair_has_built_between_two_recoveries_is_deleted,
     what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recovery,

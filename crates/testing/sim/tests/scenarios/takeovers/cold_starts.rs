@@ -6,7 +6,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::WarningCode;
 
-use crate::metadata::recovery::recorders;
+use crate::metadata::recovery::{erase_in_a_blackout, recorders};
 use crate::{SECOND, copies, is_read_within, replicated};
 
 fn names(nodes: &[usize]) -> Option<Vec<String>> {
@@ -96,7 +96,7 @@ fn one_word_covers_the_store_the_credit_and_the_log_and_no_later_blackout() {
 }
 
 #[test]
-fn a_node_that_comes_back_blank_has_been_heard() {
+fn a_node_that_is_let_rejoin_blank_has_been_heard() {
     for nodes in 4..=8 {
         let cluster = Cluster::new(1, Shape::roomy(nodes));
         let volume = replicated(&cluster, 2, 8);
@@ -111,7 +111,7 @@ fn a_node_that_comes_back_blank_has_been_heard() {
 }
 
 #[test]
-fn a_blank_node_has_been_heard_before_anybody_lets_it_rejoin_and_one_without_disks_has_not() {
+fn a_node_that_has_not_found_its_disks_has_not_been_heard_and_one_word_ends_the_wait() {
     for (is_blank, is_erased) in [(true, false), (true, true), (false, false), (false, true)] {
         let cluster = Cluster::new(1, Shape::roomy(7));
         let volume = replicated(&cluster, 3, 8);
@@ -125,7 +125,26 @@ fn a_blank_node_has_been_heard_before_anybody_lets_it_rejoin_and_one_without_dis
             cluster.stores[0].replace(Default::default());
         }
         cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
-        assert_eq!(is_read_within(&cluster, &volume, 1, 30 * SECOND), is_blank, "erased: {is_erased}");
+        assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND), "blank: {is_blank}, erased: {is_erased}");
+        assert_eq!(cluster.advised_word(), names(&[0]));
+        cluster.go_on();
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "blank: {is_blank}, erased: {is_erased}");
+    }
+}
+
+#[test]
+fn one_word_serves_every_write_of_a_small_cell_that_has_lost_its_store_with_as_many_nodes_as_it_survives() {
+    for (nodes, count) in [(3, 2), (4, 3), (5, 3)] {
+        let cluster = Cluster::new(1, Shape::roomy(nodes));
+        let volume = replicated(&cluster, count, 8);
+        cluster.attach(&volume, 0).write(0..8);
+        let gone = Vec::from_iter(0..usize::from(count) - 1);
+        erase_in_a_blackout(&cluster, &gone);
+        assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND), "it has gone on without a word");
+        assert_eq!(cluster.advised_word(), names(&gone), "{:?}", cluster.status().warnings);
+        cluster.go_on();
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "{:?}", cluster.status().warnings);
+        assert!(cluster.status().warning(WarningCode::LossAwaitsAcceptance).is_none());
     }
 }
 
