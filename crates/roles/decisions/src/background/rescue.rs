@@ -196,11 +196,9 @@ impl Repairs {
         let is_unvouched = env.cx.secrets.is_some() && extent.key.get().is_none();
         let rule = if is_unvouched { decide_unsigned } else { decide };
         let is_excused = |nth: usize| {
-            env.nodes[pieces[nth].node]
-                .record
-                .excused_below
-                .get()
-                .is_some_and(|&below| pieces[nth].id < below)
+            let node = &env.nodes[pieces[nth].node];
+            node.record.excused_below.get().is_some_and(|&below| pieces[nth].id < below)
+                && (replies[nth].has_failed || !node.is_up())
         };
         let decision = end_without(rule, &answers, is_excused).map_or_else(|| rule(&answers), Decision::End);
         let end = match decision {

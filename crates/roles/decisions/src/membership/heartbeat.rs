@@ -64,7 +64,7 @@ impl Membership {
         beat: &Heartbeat,
     ) -> NodeChange {
         let node = self.node_mut(id);
-        node.heard = true;
+        (node.heard, node.has_called_since_word) = (true, true);
         node.last_heard = cx.now;
         node.load = beat.load;
         add_reported(counters, &mut node.counters, beat.counters);

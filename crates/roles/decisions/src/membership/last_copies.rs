@@ -22,7 +22,7 @@ pub enum GivenUp {
 }
 
 impl Node {
-    fn can_vouch(&self, now: Instant) -> bool {
+    pub(super) fn can_vouch(&self, now: Instant) -> bool {
         self.answers(now)
             && !self.runs_without_its_disks(now)
             && !self.cannot_be_called()

@@ -4,6 +4,7 @@ mod calls;
 mod disk_commands;
 mod disk_list;
 mod disks;
+mod excuses;
 mod grace_period;
 mod health;
 mod heartbeat;
@@ -72,6 +73,8 @@ pub struct Node {
     came_empty: bool,
     /// Whether one of its heartbeats has been accepted in this term.
     pub heard: bool,
+    /// Whether it has called since an operator last said to go on without it.
+    has_called_since_word: bool,
     /// Whether it has sent back a metadata version of this term.
     pub has_acknowledged_term: bool,
     last_heard: Instant,
@@ -352,6 +355,7 @@ impl Membership {
             has_new_state: state != NodeState::Lost,
             came_empty: false,
             heard: false,
+            has_called_since_word: false,
             has_acknowledged_term: false,
             last_heard: cx.now,
             calls: calls::Calls::new(cx.now),

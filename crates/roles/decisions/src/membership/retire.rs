@@ -1,7 +1,6 @@
 //! Draining and forgetting, which are the two ways to take a node out of the cell, and resuming one.
 
-use weir_core::compat::{Added, Gate};
-use weir_core::{NodeId, PieceId};
+use weir_core::NodeId;
 use weir_wire::types::NodeState;
 use weir_wire::{AdminError, refusal};
 
@@ -75,11 +74,5 @@ impl Membership {
         let change = self.set_state(cx, id, NodeState::Lost);
         self.save_node(cx, id);
         Ok((id, change))
-    }
-
-    /// Takes an operator's word that no log is to wait for the node's pieces `below` that one.
-    pub fn excuse(&mut self, cx: &mut Context, gate: Gate<11>, id: NodeId, below: PieceId) {
-        self.node_mut(id).record.excused_below = Added::new(gate, below);
-        self.save_node(cx, id);
     }
 }

@@ -1,7 +1,8 @@
 //! The operator's word that ends a wait after a [cold start](weir_core::AfterBlackout), and the warning that asks for it.
 //!
 //! The store, a dead gateway's credit and each open log may all wait for the same silent node. One word covers them, and gives up
-//! none of the node's data. It holds only for what exists when it is given, so the next blackout needs another.
+//! none of the node's data. It says that the disks of the nodes that answer have not gone back, which only a restart could change.
+//! So it ends when any node restarts. It also ends for a node that returns, or that lacked only a disk and now falls silent.
 
 use std::collections::BTreeSet;
 
@@ -66,16 +67,20 @@ impl ControllerState {
         !self.is_validated() && self.check_store().is_ok() && self.have_all_nodes_called()
     }
 
-    /// Whether the node or one of its disks is away, if only for a gateway.
     fn is_absent(&self, id: NodeId) -> bool {
-        let node = &self.nodes[id];
-        let mut waits = self.sessions.values().flat_map(|session| &session.waits);
-        let is_named =
-            |it: &Warning| it.code == WarningCode::LogEndUnknown && it.is_about(Subject::Node, node.name());
-        !node.record.forgotten
-            && (!node.answers(self.cx.now)
-                || node.disks.reports.iter().any(|disk| disk.state.is_lost())
-                || waits.any(is_named))
+        self.nodes[id].is_absent(self.cx.now)
+    }
+
+    pub(super) fn end_word_on(&mut self, id: NodeId) {
+        if self.nodes.end_excuse(&mut self.cx, id) {
+            self.describe_node(id);
+        }
+    }
+
+    pub(super) fn end_word_if_outdated(&mut self, id: NodeId) {
+        if self.nodes.has_outlived_excuse(self.cx.now, id) {
+            self.end_word_on(id);
+        }
     }
 
     fn excuse(&mut self, id: NodeId) {
@@ -99,7 +104,10 @@ impl ControllerState {
             let holders =
                 Vec::from_iter(self.nodes.ids().filter(|_| !nodes.is_empty()).filter(may_hold_logs));
             nodes.extend(holders.into_iter().map(|id| self.nodes[id].name().into()));
-        } else if self.is_validated() && Gate::<11>::open(self.cell.cluster_version()).is_ok() {
+        } else if self.is_validated()
+            && self.have_all_nodes_called()
+            && Gate::<11>::open(self.cell.cluster_version()).is_ok()
+        {
             let logs = others.iter().filter(|warning| warning.code == WarningCode::LogEndUnknown);
             let named =
                 logs.flat_map(|it| it.names(Subject::Node)).filter_map(|name| self.nodes.named(name).ok());

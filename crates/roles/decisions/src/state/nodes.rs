@@ -60,6 +60,7 @@ impl ControllerState {
             self.abandon_jobs_of(id);
             self.node_has_changed(id);
         }
+        self.end_word_if_outdated(id);
         for piece in beat.damaged {
             self.mark_faulty(id, piece, PieceFault::Damaged);
         }
@@ -106,6 +107,7 @@ impl ControllerState {
                 self.measure_members();
             }
             Registration::Restarted(change) => {
+                self.nodes.ids().for_each(|other| self.end_word_on(other));
                 self.follow_node_change(id, change);
                 self.describe_node(id);
                 self.measure_members();
@@ -133,6 +135,7 @@ impl ControllerState {
             self.follow_node_change(id, change);
             let change = self.nodes.check_silence(&mut self.cx, id, elapsed, may_give_up);
             self.follow_node_change(id, change);
+            self.end_word_if_outdated(id);
             if may_give_up {
                 self.nodes.ping_if_due(&mut self.cx, id);
                 self.nodes.check_isolation_if_due(&mut self.cx, id);

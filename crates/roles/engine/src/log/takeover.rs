@@ -108,7 +108,12 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
             continue;
         }
         let silent = copies.iter().zip(&outcomes).filter_map(|(copy, outcome)| Some((copy, outcome.err()?)));
-        if let Some(end) = end_without(rule, &answers, |nth| copies[nth].node.is_excused(copies[nth].piece)) {
+        // The word on a node that is up covers only what that says it lacks.
+        let is_excused = |nth: usize| {
+            let OpenCopy { node, piece, .. } = &copies[nth];
+            node.is_excused(*piece) && (outcomes[nth] == Err(Silence::DiskFailed) || !node.is_up())
+        };
+        if let Some(end) = end_without(rule, &answers, is_excused) {
             let volume = &ownership.info.name;
             tracing::warn!(volume, extent = %extent.number, "ending the log without a copy, at an operator's word");
             break (end, true);

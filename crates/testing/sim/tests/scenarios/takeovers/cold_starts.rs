@@ -2,11 +2,13 @@
 
 use std::rc::Rc;
 
+use weir_commands::recovery::{GoOn, Recovery};
+use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::WarningCode;
 
-use crate::metadata::recovery::{erase_in_a_blackout, recorders};
+use crate::metadata::recovery::{erase_in_a_blackout, patient, recorders};
 use crate::{SECOND, copies, is_read_within, replicated};
 
 fn names(nodes: &[usize]) -> Option<Vec<String>> {
@@ -20,7 +22,11 @@ fn holders_of(cluster: &Cluster, volume: &Volume) -> Vec<String> {
 
 /// Returns a node that is no recorder, a volume whose open log it holds, and another whose log it does not.
 fn black_out_with_a_plain_node(count: u8) -> (Cluster, usize, Rc<Volume>, Rc<Volume>) {
-    let cluster = Cluster::new(1, Shape::roomy(12));
+    black_out_with_a_plain_node_in(count, Shape::roomy(12))
+}
+
+fn black_out_with_a_plain_node_in(count: u8, shape: Shape) -> (Cluster, usize, Rc<Volume>, Rc<Volume>) {
+    let cluster = Cluster::new(1, shape);
     let volumes =
         Vec::from_iter((0..8).map(|nth| cluster.create_volume(&format!("v{nth}"), 8, copies(count), false)));
     let guests = Vec::from_iter(volumes.iter().map(|volume| cluster.attach(volume, 0)));
@@ -93,6 +99,48 @@ fn one_word_covers_the_store_the_credit_and_the_log_and_no_later_blackout() {
             cluster.settle();
         }
     }
+}
+
+#[test]
+fn a_word_ends_at_the_next_blackout_although_its_node_has_stayed_away() {
+    let (cluster, node, held, _) = black_out_with_a_plain_node_in(2, patient(12));
+    cluster.world.run_for(5 * SECOND);
+    assert_eq!(cluster.ask(&GoOn { gate: Gate::early(), without: names(&[node]).unwrap() }), Recovery::Whole);
+    cluster.world.run_for(SECOND);
+    cluster.black_out();
+    cluster.heal_but_for(&[node]);
+    assert!(!is_read_within(&cluster, &held, 1, 60 * SECOND), "it has gone on at an earlier word");
+    cluster.go_on();
+    assert!(is_read_within(&cluster, &held, 1, 15 * SECOND));
+}
+
+#[test]
+fn no_word_is_advised_for_a_node_that_has_returned() {
+    let (cluster, node, held, _) = black_out_with_a_plain_node_in(2, patient(12));
+    assert!(!is_read_within(&cluster, &held, 1, 15 * SECOND));
+    assert_eq!(cluster.advised_word(), names(&[node]));
+    cluster.heal();
+    cluster.world.run_for(SECOND / 2);
+    assert_eq!(cluster.advised_word(), None);
+}
+
+#[test]
+fn a_word_for_a_missing_disk_covers_no_log_that_its_node_goes_on_writing() {
+    let (cluster, node, _, _) = black_out_with_a_plain_node_in(2, Shape { spindles: 4, ..patient(12) });
+    cluster.drives_of(node, "slow")[0].unplug();
+    cluster.heal();
+    cluster.world.run_for(10 * SECOND);
+    let volumes =
+        Vec::from_iter((0..24).map(|nth| cluster.create_volume(&format!("w{nth}"), 8, copies(2), false)));
+    let guests = Vec::from_iter(volumes.iter().map(|volume| cluster.attach(volume, 0)));
+    guests.iter().for_each(|guest| guest.write(0..1));
+    let held = volumes.iter().find(|it| holders_of(&cluster, it).contains(&Node(node).to_string())).unwrap();
+    assert_eq!(cluster.ask(&GoOn { gate: Gate::early(), without: names(&[node]).unwrap() }), Recovery::Whole);
+    guests.iter().for_each(|guest| guest.write(0..1));
+    cluster.black_out();
+    drop(guests);
+    cluster.heal_but_for(&[node]);
+    assert!(!is_read_within(&cluster, held, 1, 60 * SECOND), "it has gone on at an earlier word");
 }
 
 #[test]
