@@ -1,7 +1,9 @@
 //! Whether a command would give up data that cannot be read without it. Nodes and disks that are away do not count as
 //! having any, since nobody knows that they will return.
 
-use weir_core::{ExtentId, NodeId, Piece};
+use std::collections::BTreeMap;
+
+use weir_core::{ExtentId, Incarnation, NodeId, Piece};
 use weir_host::Instant;
 use weir_wire::types::Extent;
 use weir_wire::types::disk::DiskReport;
@@ -75,6 +77,23 @@ impl Membership {
         let is_left = |piece: &&Piece| piece.node != id && self[piece.node].has_at_hand(now, extent, **piece);
         pieces.iter().any(|&piece| piece.node == id && is_given_up(piece))
             && pieces.iter().filter(is_left).count() < extent.layout.scheme().data_pieces()
+    }
+
+    /// The same for an extent that a gateway may have opened on these nodes, in the `incarnations` that its credit names.
+    pub fn may_have_last_copy_on_credit(
+        &self,
+        now: Instant,
+        homes: &[NodeId],
+        incarnations: &BTreeMap<NodeId, Incarnation>,
+        id: NodeId,
+    ) -> bool {
+        let is_left = |&other: &NodeId| {
+            let node = &self[other];
+            let has_kept_running = incarnations.get(&other) == Some(&node.record.incarnation);
+            let may_lack_it = node.lacks_a_disk() || node.inventory.emptied_up_to.is_some();
+            other != id && node.can_vouch(now) && (has_kept_running || !may_lack_it)
+        };
+        homes.contains(&id) && !homes.iter().any(is_left)
     }
 
     /// `what` names what would be given up, for the refusal.

@@ -38,9 +38,14 @@ impl Membership {
 
     /// Ends its drain and its maintenance. What has moved off it stays where it is. A node that
     /// has been forgotten is taken back while some layout still names it, since it may have what no other has.
-    pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, AdminError> {
+    pub fn uncordon(
+        &mut self,
+        cx: &mut Context,
+        name: &str,
+        may_hold_more: bool,
+    ) -> Result<NodeId, AdminError> {
         let id = self.named(name)?;
-        let is_empty = self[id].pieces.is_empty();
+        let is_empty = self[id].pieces.is_empty() && !may_hold_more;
         if self[id].record.forgotten && is_empty {
             return Err(refusal!(
                 NodeForgotten,

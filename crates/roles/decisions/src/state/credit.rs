@@ -10,7 +10,7 @@ use weir_core::{
 use weir_wire::control::Refusal;
 use weir_wire::node::{Fenced, NodeError};
 use weir_wire::types::credit::{Credit, CreditNews, Group, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
-use weir_wire::{Warning, warning};
+use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;
 use super::credit_review::SETTLED_AFTER;
@@ -314,6 +314,55 @@ impl ControllerState {
     pub(super) fn go_on_ending_credits(&mut self) {
         let ending = self.credits.iter().filter(|(_, open)| open.record.is_ending).map(|(&id, _)| id);
         Vec::from_iter(ending).into_iter().for_each(|id| self.go_on_ending_credit(id));
+    }
+
+    /// Returns the nodes of each extent that the store may not know of, since a gateway that is not in touch may have opened it.
+    fn unread_groups(&self) -> impl Iterator<Item = (&[NodeId], &Credit)> {
+        let unread = self.credits.iter().filter(|&(&id, open)| {
+            self.steady_for(id).is_none_or(|it| it < SETTLED_AFTER)
+                && !open.has_all_notes(self.cx.now, &self.nodes)
+        });
+        unread.flat_map(|(&id, open)| {
+            let (credit, copies) = (&open.record.credit, self.fewest_copies_of(id).map_or(0, usize::from));
+            let groups = credit.groups.iter().filter(|group| group.piece_bytes > 0);
+            groups.map(move |group| (&group.nodes[..copies.min(group.nodes.len())], credit))
+        })
+    }
+
+    /// A backup has not kept the session, so any volume may have been its. A gateway may not have heard of a new policy.
+    fn fewest_copies_of(&self, session: SessionId) -> Option<u8> {
+        let Some(session) = self.sessions.get(&session) else { return self.volumes.copies_in_use().min() };
+        let copies =
+            |it: &VolumeRecord| if it.has_new_policy { Policy::COPIES[0] } else { it.info.policy.copies() };
+        session
+            .volumes
+            .iter()
+            .map(|&id| &self.volumes[id].record)
+            .filter(|it| !it.info.is_snapshot)
+            .map(copies)
+            .min()
+    }
+
+    pub(super) fn may_have_unread_extent(&self, id: NodeId) -> bool {
+        self.unread_groups().any(|(homes, _)| homes.contains(&id))
+    }
+
+    /// Fails if the node may have the last copy of something that no layout names.
+    pub(super) fn check_has_no_unlisted_copy(&self, name: &str) -> Result<(), AdminError> {
+        self.check_has_no_lost_slot(name)?;
+        let id = self.nodes.named(name)?;
+        let needs_it = |(homes, credit): (&[NodeId], &Credit)| {
+            self.nodes.may_have_last_copy_on_credit(self.cx.now, homes, &credit.incarnations, id)
+        };
+        if self.nodes[id].record.forgotten || !self.unread_groups().any(needs_it) {
+            return Ok(());
+        }
+        Err(refusal!(
+            LastCopy,
+            "{name} may have the last copy of writes that were made while no controller answered: bring back the nodes and \
+             disks that are away, or add --lose-data to give those up"
+        )
+        .node(name))
     }
 
     pub fn nodes_on_credit(&self) -> Vec<String> {

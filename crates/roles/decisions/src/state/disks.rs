@@ -28,7 +28,7 @@ impl ControllerState {
         self.check_store()?;
         let node = &self.nodes[self.nodes.named(&call.name)?];
         if !call.even_with_last_copies && (node.lacks_a_disk() || node.runs_without_its_disks(self.cx.now)) {
-            self.check_has_no_lost_slot(&call.name)?;
+            self.check_has_no_unlisted_copy(&call.name)?;
         }
         let progress = self.nodes.rejoin(self.cx.now, &self.extents, call, given)?;
         if call.even_with_last_copies
@@ -44,7 +44,7 @@ impl ControllerState {
         let id = self.nodes.named(&call.node).or_else(|unknown| self.check_store().and(Err(unknown)))?;
         let gives_up_a_disk = self.nodes[id].disk_given_up_by(&call.command).is_some();
         if call.even_with_last_copies.get().is_none() && gives_up_a_disk {
-            self.check_has_no_lost_slot(&call.node)?;
+            self.check_has_no_unlisted_copy(&call.node)?;
         }
         let now = self.cx.now;
         let check =

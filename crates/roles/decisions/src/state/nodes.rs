@@ -287,7 +287,8 @@ impl ControllerState {
     }
 
     pub fn resume_node(&mut self, name: &str) -> Result<(), AdminError> {
-        let id = self.nodes.uncordon(&mut self.cx, name)?;
+        let may_hold_more = self.may_have_unread_extent(self.nodes.named(name)?);
+        let id = self.nodes.uncordon(&mut self.cx, name, may_hold_more)?;
         self.follow_cordon(id);
         Ok(())
     }
@@ -320,7 +321,7 @@ impl ControllerState {
         }
         };
         if !even_with_last_copies {
-            self.check_has_no_lost_slot(name).map_err(with_way_out)?;
+            self.check_has_no_unlisted_copy(name).map_err(with_way_out)?;
         }
         if !even_with_last_copies && !node.is_up() && !node.record.forgotten {
             self.nodes

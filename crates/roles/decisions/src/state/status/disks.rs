@@ -23,7 +23,7 @@ impl ControllerState {
             .filter(|(_, node)| !node.record.forgotten && !node.runs_without_its_disks(self.cx.now))
         {
             let has_last_copies = node.lacks_a_disk()
-                && (self.lacks_last_copies(id) || self.check_has_no_lost_slot(node.name()).is_err());
+                && (self.lacks_last_copies(id) || self.check_has_no_unlisted_copy(node.name()).is_err());
             let warn = |disk: DiskReport| {
                 Some((
                     !disk.state.is_lost(),

@@ -1,9 +1,10 @@
 //! Connected guests go on writing without controllers, whatever came before. Times are virtual.
 
-use weir_commands::admin::{ListUnready, Unready};
+use weir_commands::admin::{ForgetNode, ListUnready, Unready};
 use weir_commands::volumes::AttachMode;
 use weir_core::compat::Gate;
 use weir_sim::{Cluster, Machine, Outcome, Shape};
+use weir_wire::ErrorCode;
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
 use crate::{MILLISECOND, SECOND, copies};
@@ -18,6 +19,31 @@ fn credit_is_used_although_another_volume_has_no_failure_domain_to_spare() {
     assert!(credit_bytes(&cluster) > 0);
     kill_controllers(&cluster);
     assert!((0..4).all(|_| rewrites(&cluster, &guest)));
+}
+
+/// The store knows no extent of most pairs of nodes, and after a blackout it cannot read the notes without them.
+#[test]
+fn no_two_nodes_are_forgotten_that_have_the_only_copies_of_writes_on_credit() {
+    for away in (0..7).flat_map(|one| (0..one).map(move |other| [other, one])) {
+        let cluster = Cluster::new(1, shape(7));
+        let volume = crate::replicated(&cluster, 2, BLOCKS);
+        let guest = writer(&cluster, &volume);
+        kill_controllers(&cluster);
+        assert!((0..4).all(|_| rewrites(&cluster, &guest)));
+        cluster.black_out();
+        drop(guest);
+        cluster.heal_but_for(&away);
+        cluster.world.run_for(5 * SECOND);
+        let is_forgotten = |&node: &usize| {
+            let name = Machine::Node(node).to_string();
+            let answer = cluster.ask(&ForgetNode { name, even_with_last_copies: Default::default() });
+            !answer.is_err_and(|why| why.code == ErrorCode::LastCopy)
+        };
+        let forgotten = Vec::from_iter(away.into_iter().filter(is_forgotten));
+        cluster.heal_but_for(&forgotten);
+        assert!(crate::is_read_within(&cluster, &volume, 1, 60 * SECOND), "{forgotten:?} were forgotten");
+        cluster.attach(&volume, 1).verify(0..BLOCKS);
+    }
 }
 
 #[test]
