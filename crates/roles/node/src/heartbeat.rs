@@ -18,6 +18,7 @@ use weir_wire::types::NodeLoad;
 use crate::Config;
 use crate::load::{CounterSample, counters};
 use crate::node::{LastHeartbeat, Node};
+use crate::search::Unneeded;
 use crate::store::{Capacity, Store};
 
 /// If a controller takes longer to answer, the next one is tried.
@@ -182,10 +183,10 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
                     tracing::error!(%refusal, "the controller refuses this node");
                     node.last_heartbeat.borrow_mut().refusal = Some(refusal.clone());
                 }
-                let has_made_a_false_start =
-                    matches!(refusal, Refusal::FalseStart(_)) && store.holds_nothing();
-                if has_made_a_false_start || matches!(refusal, Refusal::OtherDisks(_)) {
-                    node.unused_disks.set(has_made_a_false_start.then_some(store.disk));
+                let are_unneeded = matches!(refusal, Refusal::FalseStart(_));
+                if are_unneeded || matches!(refusal, Refusal::OtherDisks(_)) {
+                    let unneeded = Unneeded { identity: store.disk, are_empty: store.holds_nothing() };
+                    node.unneeded_disks.set(are_unneeded.then_some(unneeded));
                     node.is_turned_away.set(true);
                     return node.store().stop();
                 }

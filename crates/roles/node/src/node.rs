@@ -17,6 +17,7 @@ use crate::disks::Disks;
 use crate::jobs::JobQueue;
 use crate::reads::Reads;
 use crate::recorder_queue::RecorderQueue;
+use crate::search::Unneeded;
 use crate::store::Store;
 use crate::streams::RecentFlows;
 use crate::worker::Worker;
@@ -43,8 +44,8 @@ pub struct Node {
     pub accepted: Cell<Option<(DiskId, StoreId)>>,
     /// The controller has said that the disks of the store are not those on record, and heartbeats have ended.
     pub is_turned_away: Cell<bool>,
-    /// The identity of the disks that have been turned away, if they hold nothing and count as blank.
-    pub unused_disks: Cell<Option<DiskId>>,
+    /// The disks that have been turned away, if nobody needs them.
+    pub unneeded_disks: Cell<Option<Unneeded>>,
 }
 
 impl Node {

@@ -39,10 +39,17 @@ pub struct Search {
     has_warned: bool,
     /// What the next try does about a slow spindle.
     straggler: Straggler,
-    /// The identity of disks that have joined an erased store, and have never been used.
-    unused: Option<DiskId>,
+    unneeded: Option<Unneeded>,
     /// Why no controller has answered, if so.
     pub last_error: Rc<RefCell<Option<String>>>,
+}
+
+/// Disks that have joined an erased store and have never been used, or that a retired node has had.
+#[derive(Clone, Copy)]
+pub struct Unneeded {
+    pub identity: DiskId,
+    /// They then count as blank. Otherwise only an operator has them overwritten.
+    pub are_empty: bool,
 }
 
 /// What the paths lead to.
@@ -116,17 +123,17 @@ impl Search {
             tried,
             has_warned: false,
             straggler: Straggler::LeaveBehind,
-            unused: None,
+            unneeded: None,
             last_error: Rc::default(),
         }
     }
 
-    /// Lets the disks with this identity be formatted again, once the node has leave to rejoin.
-    pub fn count_as_blank(&mut self, unused: Option<DiskId>) {
-        if unused.is_some() {
+    /// Lets these disks be formatted again, once the node has leave to rejoin.
+    pub fn note_unneeded(&mut self, unneeded: Option<Unneeded>) {
+        if unneeded.is_some() {
             self.fresh = DiskId(self.host.random());
         }
-        self.unused = unused;
+        self.unneeded = unneeded;
     }
 
     /// Returns once there is a store to offer the controller, however long that takes. Call it again if that one is turned away.
@@ -203,16 +210,17 @@ impl Search {
         // Spare flash holds nothing, and must not lend its identity to blank spindles.
         let spindle = found.labels.iter().find(|label| label.tier == Tier::Slow);
         let other = spindle.map_or(self.fresh, |label| label.node);
-        let applicant = if Some(other) == self.unused { self.fresh } else { other };
+        let unneeded = self.unneeded.map(|it| it.identity);
+        let applicant = if Some(other) == unneeded { self.fresh } else { other };
         let (name, address) = (self.config.name.clone(), self.config.advertise.clone());
         let question = WhichDisks { gate: Gate::early(), name, address, found: applicant };
         let Ok(recorded) = self.host.timeout(ANSWERED_WITHIN, controllers.call(&question)).await else {
             // The store that turned them away may have been lost since, and its recovery may wait for their copy.
-            if found.only_identity() != self.unused {
+            if found.only_identity() != unneeded {
                 self.tried.clear();
             }
             // So may it for a node whose flash is from before it rejoined. A controller can still turn the spindles away.
-            let own = found.identity_of_spindles_alone().filter(|&it| Some(it) != self.unused);
+            let own = found.identity_of_spindles_alone().filter(|&it| Some(it) != unneeded);
             return Ok(own.map(|it| (it, Founding::Never)));
         };
         match recorded {
@@ -246,12 +254,13 @@ impl Search {
         straggler: Straggler,
     ) -> Result<Rc<Store>, DiskError> {
         let leave = self.recorded.as_ref().and_then(|it| it.leave);
-        let format_foreign = self.config.format_foreign || leave.is_some_and(|it| it.overwrite);
+        let may_overwrite = leave.is_some_and(|it| it.overwrite);
+        let format_foreign = self.config.format_foreign || may_overwrite;
         let opening = Opening {
             node,
             founding,
             format_foreign,
-            unused: self.unused,
+            unused: self.unneeded.filter(|it| it.are_empty || may_overwrite).map(|it| it.identity),
             has_old_journal: false,
             flags: self.flags.clone(),
             withdrawn: None,

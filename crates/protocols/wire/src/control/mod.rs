@@ -140,8 +140,8 @@ pub enum Refusal {
     Invalid(String),
     #[error("its disks are not the ones that are on record for it")]
     OtherDisks(Gate<10>),
-    /// The disks count as blank ones, which the node formats again once it has leave to rejoin.
-    #[error("its disks have joined another metadata store, and hold no data")]
+    /// The node may format the disks once it has leave to rejoin. They count as blank ones if they hold no piece.
+    #[error("its disks are not its own, and hold nothing that is needed")]
     FalseStart(Gate<10>),
 }
 

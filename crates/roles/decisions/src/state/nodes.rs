@@ -21,7 +21,7 @@ const MAX_PIECES_TRIED_AT_ONCE: usize = 8192;
 
 impl ControllerState {
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
-        if self.has_made_a_false_start(&beat) {
+        if self.has_unneeded_disks(&beat) {
             return Err(Refusal::FalseStart(Gate::ALWAYS));
         }
         for &metadata_version in beat.seen.iter().chain(&beat.relayed) {
@@ -71,17 +71,23 @@ impl ControllerState {
         Ok(HeartbeatReply { released, ..self.heartbeat_reply(reconciled) })
     }
 
-    /// Whether one of the cell's nodes has joined another store with blank disks, and has been given no piece there.
-    fn has_made_a_false_start(&self, beat: &Heartbeat) -> bool {
+    /// Whether one of the cell's nodes runs on other disks than its own, which nobody needs. It has joined another store with
+    /// them and been given no piece there, or they are a retired node's.
+    fn has_unneeded_disks(&self, beat: &Heartbeat) -> bool {
         let is_unused =
             |disk: &DiskReport| !disk.state.is_lost() && (disk.tier == Tier::Flash || disk.used_bytes == 0);
-        beat.seen.is_some_and(|seen| seen.store != self.cx.metadata_version.store)
-            && self.is_validated()
-            && self.has_had_volumes()
-            && beat.disks.each.iter().all(is_unused)
+        let has_made_a_false_start = || {
+            beat.seen.is_some_and(|seen| seen.store != self.cx.metadata_version.store)
+                && self.has_had_volumes()
+                && beat.disks.each.iter().all(is_unused)
+        };
+        // Another backup may name the pieces on them.
+        let are_retired = || self.nodes.are_retired(beat.disk) && self.cell.kept_below() == PieceId(0);
+        self.is_validated()
             && self.nodes.is_named_and(&beat.profile.name, |node| {
                 node.record.disk != beat.disk && !node.record.forgotten && !node.answers(self.cx.now)
             })
+            && (has_made_a_false_start() || are_retired())
     }
 
     fn heartbeat_reply(&self, reconciled: bool) -> HeartbeatReply {

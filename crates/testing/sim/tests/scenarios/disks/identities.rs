@@ -3,7 +3,10 @@
 
 use std::time::Duration;
 
+use weir_commands::recovery::RejoinNode;
+use weir_commands::status::NodeReport;
 use weir_core::StoreId;
+use weir_core::compat::Gate;
 use weir_metastore::MemoryStore;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
@@ -145,6 +148,29 @@ fn a_node_that_has_another_nodes_disks_does_not_answer_for_its_own() {
     cluster.restart(Gateway(0));
     cluster.world.run_for(30 * SECOND);
     cluster.heal();
+    cluster.read_back(&volume, 0);
+}
+
+#[test]
+fn a_node_rejoins_on_the_disks_of_a_retired_one_if_they_may_be_overwritten() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 5 * SECOND, ..patient(6) });
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let [retired, heir, _] = cluster.first_extent_nodes()[..] else { unreachable!() };
+    cluster.process(Node(retired)).lose_power();
+    cluster.forget(retired);
+    cluster.settle();
+    cluster.process(Node(heir)).lose_power();
+    cluster.disks[heir].restore(&cluster.image_of(retired));
+    start(&cluster, &[heir]);
+    cluster.world.run_for(3 * SECOND);
+
+    let (gate, name) = (Gate::early(), Node(heir).to_string());
+    let plain = RejoinNode { gate, name, overwrite: false, even_with_last_copies: false };
+    assert!(cluster.ask(&plain).is_err(), "the pieces on them have been erased unasked");
+    cluster.rejoin(heir, false).unwrap();
+    let is_up = |node: &NodeReport| node.name == plain.name && node.state == NodeState::Up;
+    cluster.wait_until("the node to be up", || cluster.status().nodes.iter().any(is_up));
     cluster.read_back(&volume, 0);
 }
 
