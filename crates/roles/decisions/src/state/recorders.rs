@@ -157,7 +157,8 @@ impl ControllerState {
                 && !self.nodes.is_named_and(name, |it| it.runs_without_its_disks(self.cx.now))
         };
         let may_know_more = copies.is_some_and(|copies| {
-            self.nodes.count_unheard_domains(&unheard) >= copies.into()
+            // Only a recorder that is unheard can have made others recorders unknown to the rest.
+            !unheard.is_empty() && self.nodes.count_unheard_domains(&unheard) >= copies.into()
                 || !self.have_all_nodes_called() && unheard.iter().any(may_have_a_copy)
         });
         !roster.is_saved(is_heard) && self.cx.now - self.began < FIRST_ANSWERS_WITHIN

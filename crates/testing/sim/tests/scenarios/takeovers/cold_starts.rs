@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::MaintainNode;
 use weir_commands::recovery::{GoOn, Recovery};
 use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway, Node};
@@ -194,6 +195,40 @@ fn one_word_serves_every_write_of_a_small_cell_that_has_lost_its_store_with_as_m
         assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "{:?}", cluster.status().warnings);
         assert!(cluster.status().warning(WarningCode::LossAwaitsAcceptance).is_none());
     }
+}
+
+/// Returns whether a volume with 3 copies is served after the controller has been away, beside an unused one with 2.
+fn is_served_after_an_outage(cluster: &Cluster, take_nodes_away: impl FnOnce()) -> bool {
+    let volume = replicated(cluster, 3, 8);
+    cluster.create_volume("unused", 8, copies(2), false);
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.close_volumes();
+    take_nodes_away();
+    cluster.process(Controller(0)).lose_power();
+    cluster.world.run_for(8 * SECOND);
+    cluster.ensure_running(Controller(0));
+    is_read_within(cluster, &volume, 1, 30 * SECOND)
+}
+
+#[test]
+fn a_controller_that_hears_every_recorder_waits_for_no_node_in_maintenance() {
+    let cluster = Cluster::new(1, patient(9));
+    let maintain = |node: usize| {
+        cluster.ask(&MaintainNode { name: Node(node).to_string(), period: 3600 * SECOND }).unwrap();
+        cluster.world.run_for(3 * SECOND);
+        cluster.process(Node(node)).lose_power();
+        cluster.world.run_for(6 * SECOND);
+    };
+    assert!(is_served_after_an_outage(&cluster, || (0..2).for_each(maintain)));
+}
+
+/// The two could have saved and acknowledged writes to the other volume alone, had an operator forgotten the five.
+#[test]
+#[should_panic(expected = "it waits for a word")]
+fn three_copies_are_served_unaided_beside_two_if_two_recorders_die_with_the_controller() {
+    let cluster = Cluster::new(1, patient(7));
+    let kill = || (0..2).for_each(|node| cluster.process(Node(node)).lose_power());
+    assert!(is_served_after_an_outage(&cluster, kill), "it waits for a word");
 }
 
 #[test]
