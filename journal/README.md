@@ -263,6 +263,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One controller on the wrong store answered for the cell (M11)](bugs/controller-on-empty-store.md)
 - [A change of policy that could not fit was accepted (H10)](bugs/conversion-that-cannot-fit.md)
 - [Restores and standbys dropped a part of the policy](bugs/copies-dropped-settings.md)
+- [A routine creation began a cell on an erased store](bugs/creation-began-an-erased-cell.md)
 - [A credit put both copies in one rack](bugs/credit-in-one-rack.md)
 - [Status stated more credit than could be written (P110)](bugs/credit-overstated.md)
 - [Writes on credit took twice their size of the free space](bugs/credit-strands-space.md)
@@ -326,6 +327,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway of another cluster was taken for a volume's owner (L8)](bugs/foreign-owner.md)
 - [A guest could forge a node's journal frames (S5)](bugs/forged-frames.md)
 - [A store waited for a node that could not be forgotten](bugs/forget-and-validation-wait-for-each-other.md)
+- [`weir node forget` gave up writes that were made on credit](bugs/forget-overlooked-credit.md)
 - [A scrub vouched for a node that it had skipped, and its findings were lost at a failover (R10)](bugs/forgetful-scrub.md)
 - [A controller without `--failure-domain` put both copies in one rack (L6)](bugs/forgotten-failure-domain.md)
 - [Without controllers, one busy answer stopped a forwarding gateway](bugs/forgotten-owner.md)
@@ -406,6 +408,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway went on reading a volume whose grant had been lost with the store](bugs/lost-grant.md)
 - [Writes under a lost page of the map stopped takeovers and cleaning](bugs/lost-page.md)
 - [Quotas vanished with the directory's store, or jammed cell 0 (M15)](bugs/lost-quotas.md)
+- [Two nodes in maintenance stopped a cell whose controller restarted](bugs/maintenance-held-up-a-start.md)
 - [Maintenance was accepted for nodes without which nothing could be saved](bugs/maintenance-of-recorders.md)
 - [After 128 starts, intact disks were said to have lost writes](bugs/many-starts.md)
 - [With thousands of volumes, a small cell refused room that it had offered](bugs/many-volumes-lose-offered-room.md)
@@ -488,6 +491,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A file that had been grown was missing after every restart](bugs/regrown-file.md)
 - [Notes of credit were confirmed although they had not been taken](bugs/rejected-notes.md)
 - [A rejoin on used disks made the node exit](bugs/rejoin-ends-the-node.md)
+- [A node could not rejoin on a retired node's disks](bugs/rejoin-refused-retired-disks.md)
 - [A disk was removed with its pieces while it was being checked](bugs/removed-during-check.md)
 - [While the store was slow, a renamed volume's VM was told that it did not exist (W6)](bugs/renamed-attachment.md)
 - [Added disks stayed out of service after names had changed](bugs/renamed-disks.md)
@@ -545,6 +549,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A scrub of a few dozen MiB had not ended after two minutes (H14)](bugs/slow-scrub.md)
 - [With a slow store, no attach was confirmed](bugs/slow-store-confirms-no-attach.md)
 - [A slow store held writes up where a dead one did not](bugs/slow-store-leaves-credit-unused.md)
+- [A small cell that had lost its store and a node gave errors for every volume](bugs/small-cell-without-its-store.md)
 - [A node that could move no block counted as a good copy](bugs/small-packets-vouched-for-a-node.md)
 - [Writes hung on a cell that was 16% full of small pieces (H7)](bugs/small-pieces.md)
 - [Small untruths of the API (P80)](bugs/small-untruths-of-the-api.md)
@@ -587,6 +592,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An undeleted volume's clients were disconnected when it changed threads (W7)](bugs/undeleted-volume-moves.md)
 - [A hydrating volume that was deleted and brought back gave errors for good](bugs/undeleted-volume-stayed-unfinished.md)
 - [`weir assign` took a unit for a domain](bugs/unit-taken-for-a-domain.md)
+- [A node that had not found its disks counted as heard](bugs/unmounted-node-was-heard.md)
 - [A node used disks that no flag named](bugs/unnamed-disks.md)
 - [Changes were missing from the log, and nothing said so](bugs/unread-log-drops-changes.md)
 - [A gateway stopped serving when nobody read its log (H15)](bugs/unread-log.md)
@@ -611,7 +617,9 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Asking for wider stripes turned stripes into copies](bugs/wide-stripe-doubled-the-space.md)
 - [A very wide stripe hung the controller](bugs/wide-stripe-hangs-the-controller.md)
 - [`recover --without` failed although it had worked](bugs/without-running-nodes.md)
+- [An operator's word held at the next blackout](bugs/word-outlived-its-blackout.md)
 - [An evicted client's write landed after the command had returned (P47)](bugs/write-after-eviction.md)
+- [A write was acknowledged on a disk that had just been deleted](bugs/write-on-a-disk-just-hidden.md)
 - [Writes landed long after a detach had returned](bugs/writes-after-detach.md)
 - [Writes evicted hot blocks from a cache that held nothing colder](bugs/writes-evict-hot-blocks.md)
 - [A leader whose link dropped large packets kept leading (P15)](bugs/wrong-mtu.md)

@@ -62,6 +62,8 @@ A store that goes on from a backup has forgotten its sessions, so it cannot wait
 
 ## Beginning a cell
 
+Since 0.5.0 [no creation begins a cell](bugs/creation-began-an-erased-cell.md). The rest of this section is what we thought at 0.4.0.
+
 A flag such as `--new-cell` would stay in a unit's settings, and so would be there on the day of the erasure. `weir join` runs on replaced machines too. So the act is a command.
 An operator's `weir volume create` counts as one while no cell of the cluster has begun, which keeps procedures that start the roles by hand working. The API cannot, since it first has to learn that the name is free.
 

@@ -110,20 +110,6 @@ impl Client {
         Ok(Begun { begun: true })
     }
 
-    /// An operator's first volume begins a whole cluster. One cell begins by itself as it takes that volume.
-    pub async fn begin_cells_if_all_are_new(&self) -> Result<()> {
-        if self.check_may::<BeginCell>().is_err() || self.cells().await?.len() == 1 {
-            return Ok(());
-        }
-        let is_new = async |cell: &Client| {
-            Ok(cell.ask(&GetStatus).await?.warning(WarningCode::CellNotBegun).is_some())
-        };
-        if self.ask_each_briefly(POLL_INTERVAL, is_new).await?.iter().all(|it| matches!(it, Ok(true))) {
-            self.begin_cells(None).await?;
-        }
-        Ok(())
-    }
-
     async fn recover_cell<C: Call<Reply = Answer<Recovery>>>(
         &self,
         call: &C,

@@ -135,6 +135,17 @@ impl CellInfo {
         !self.has_never_had_volumes() || self.record.is_begun.get().is_some() || self.is_known_to_be_new()
     }
 
+    /// An erased store has this release's version, so one that cannot record the word needs none.
+    fn check_is_begun(&self) -> Result<(), AdminError> {
+        if self.is_begun() || Gate::<11>::open(self.cluster_version()).is_err() {
+            return Ok(());
+        }
+        Err(refusal!(
+            StoreRefused,
+            "the cell is new, or its metadata store has been erased. Start all its nodes. If it is new, then run `weir metadata begin`"
+        ))
+    }
+
     pub fn begin(&mut self, cx: &mut Context, gate: Gate<11>) {
         self.record.is_begun = Added::new(gate, ());
         self.save(cx);
@@ -375,11 +386,13 @@ impl CellInfo {
         })
     }
 
+    /// The first one would make an erased store pass for the cell's own, so it takes an operator's word.
     pub fn take_volume_ids(
         &mut self,
         cx: &mut Context,
         count: usize,
     ) -> Result<impl Iterator<Item = VolumeId> + use<>, AdminError> {
+        self.check_is_begun()?;
         let (cell, first) = (self.record.id, self.record.next_volume);
         let used_up =
             || refusal!(LimitReached, "the cell has run out of volume numbers: see `weir upgrade finish`");

@@ -133,7 +133,6 @@ impl Command {
                     flash,
                     cell: cell.map(CellId),
                 };
-                client.begin_cells_if_all_are_new().await?;
                 let mut mirror = client.changing(client.create_mirror(&client.new_request(), new)).await?;
                 if wait {
                     mirror = follow(client, &mirror).await?;

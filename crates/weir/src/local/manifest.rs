@@ -17,6 +17,8 @@ use crate::files;
 use crate::store::Location;
 
 const FILE: &str = "cluster.json";
+/// This file is there from the making of a cluster until its cells have been begun.
+const NOT_BEGUN: &str = "not-begun";
 const VERSION: u32 = 1;
 /// The kernel's limit on the path of a Unix socket.
 const MAX_SOCKET_PATH_BYTES: usize = 107;
@@ -90,8 +92,19 @@ impl Manifest {
 
     pub(super) fn create(root: &Path, spec: Spec, random: u64) -> Result<Self> {
         let ip = loopback_address(random);
+        files::replace(&root.join(NOT_BEGUN), &[])?;
         Self { root: root.into(), version: VERSION, ip, spec, addresses: BTreeMap::new(), cells: Vec::new() }
             .allocate_and_save()
+    }
+
+    /// Whether `weir up` has yet to begin its cells.
+    pub(super) fn is_new(&self) -> bool {
+        self.root.join(NOT_BEGUN).exists()
+    }
+
+    pub(super) fn note_begun(&self) -> Result<()> {
+        std::fs::remove_file(self.root.join(NOT_BEGUN))?;
+        Ok(std::fs::File::open(&self.root)?.sync_all()?)
     }
 
     /// Applies a new spec. Every process keeps its addresses and its cell, and the cluster its failure domain unless one is given.

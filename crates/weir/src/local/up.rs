@@ -70,10 +70,16 @@ impl Up {
             // Named members may lack the rest of the cluster, and could then never join it.
             if self.names.is_empty() && !newcomers.is_empty() {
                 launch.until_joined(&newcomers).await?;
-                // A store that is empty at any later start has been erased.
-                if manifest.spec.members().all(|member| newcomers.contains(&member)) {
-                    manifest.client(host)?.begin_cells(None).await?;
-                }
+            }
+            // A store that is empty at any later start has been erased.
+            let mut members = manifest
+                .spec
+                .members()
+                .filter(|it| !matches!(it.role, Role::Gateway | Role::Api | Role::Mover));
+            if manifest.is_new() && members.all(|member| processes.life(member) == Liveness::Alive) {
+                launch.until_joined(&Vec::from_iter(manifest.spec.members_of(Role::Node))).await?;
+                manifest.client(host)?.begin_cells(None).await?;
+                manifest.note_begun()?;
             }
             anyhow::Ok(())
         };

@@ -100,6 +100,7 @@ impl Site {
             items(&status["nodes"]).iter().filter(|node| node["state"] == "up").count() == STORAGE.len()
                 && !items(&status["gateways"]).is_empty()
         });
+        site.cluster.run("metadata begin");
         site
     }
 

@@ -66,7 +66,11 @@ impl ControllerState {
         outdated.into_iter().for_each(|id| self.sessions.end_session(&mut self.cx, &mut self.volumes, id));
 
         tracing::info!(version, "switching a new version on");
+        let was_begun = self.knows_all_names();
         self.cell.raise_version(&mut self.cx);
+        if was_begun {
+            self.begin_cell()?;
+        }
         self.sessions.uses.raise_version(&mut self.cx, self.cell.cluster_version());
         self.rewrites.flushes.is_switched_on = true;
         self.space.set_cluster_version(self.cell.version_of_slots(&self.cx));

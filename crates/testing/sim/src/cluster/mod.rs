@@ -86,10 +86,9 @@ impl Cluster {
         cluster.heal_but_for(later);
         cluster.wait_for_nodes(later);
         cluster.start_operators_if_wanted();
-        // A single cell is begun by its first volume.
         let is_whole = |&cell: &usize| later.iter().all(|&node| cluster.shape.cell_of(node) != cell);
-        let cells = (0..cluster.shape.cells).filter(|_| cluster.shape.cells > 1);
-        cells.filter(is_whole).for_each(|cell| cluster.begin_cell(cell));
+        let cells = (0..cluster.shape.cells).filter(|cell| cluster.shape.cells == 1 || is_whole(cell));
+        cells.for_each(|cell| cluster.begin_cell(cell));
         cluster
     }
 

@@ -162,7 +162,8 @@ impl Cluster {
 
     #[track_caller]
     pub fn begin_cell(&self, cell: usize) {
-        self.ask_cell(cell, &BeginCell { gate: Gate::early() }).expect("the cell has this release's version");
+        let outcome = self.ask_cell(cell, &BeginCell { gate: Gate::early() });
+        assert!(outcome.err().is_none_or(|why| why.code == ErrorCode::NeedsUpgrade), "it cannot be begun");
     }
 
     /// Gives `weir metadata dismiss` whenever the first cell waits for a recorder that has lost its copy, as a small one does

@@ -155,7 +155,6 @@ impl Command {
                     cell,
                     is_instant: instant,
                 };
-                client.begin_cells_if_all_are_new().await?;
                 let started = vec![match again {
                     true => {
                         client

@@ -62,7 +62,6 @@ impl Create {
             tenant,
             cell: cell.map(CellId),
         };
-        client.begin_cells_if_all_are_new().await?;
         let made = client.create_volumes(&client.new_request(), create).await?;
         let said = format!("Created {}: {size}, {policy}{}.", some_of(&made.created), in_words(flash));
         let uri = line_with_uri(client, &made.created).await;

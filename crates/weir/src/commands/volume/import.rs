@@ -48,7 +48,6 @@ impl Args {
         let Self { name, from, raw, again, force, copies, stripe, tenant, cell, wait } = self;
         let (policy, cell) = (policy_of(copies, stripe.as_deref())?, cell.map(CellId));
         let import = Import { url: from.clone(), is_raw: raw, volume: name.clone(), policy, tenant, cell };
-        client.begin_cells_if_all_are_new().await?;
         let started = vec![match again {
             true => client.changing(client.import_again(&(&name).into(), &from, force)).await?,
             false => client.changing(client.import_volume(&client.new_request(), import)).await?,

@@ -49,6 +49,7 @@ impl Machines {
             items(&status["nodes"]).iter().filter(|node| node["state"] == "up").count() == 8
                 && !items(&status["gateways"]).is_empty()
         });
+        site.cluster.run("metadata begin");
         site
     }
 

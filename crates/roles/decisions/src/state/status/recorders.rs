@@ -11,8 +11,8 @@ impl ControllerState {
         if self.speaks_for_cell() && !self.knows_all_names() {
             warnings.push(warning!(
                 CellNotBegun,
-                "This cell is new, or its metadata store has been erased. It lists and finds no volume until it knows \
-                 which. Start all its nodes. If it is new, then run `weir metadata begin`."
+                "This cell is new, or its metadata store has been erased. It lists, finds and takes no volume until it \
+                 knows which. Start all its nodes. If it is new, then run `weir metadata begin`."
             ));
         }
         warnings.extend(self.failing_recorders_warning());

@@ -172,6 +172,7 @@ impl Rig {
             last_number: 0,
         };
         rig.withhold_credit();
+        let _unless_too_old = rig.cell.begin_cell();
         node_mib.iter().for_each(|&mib| rig.add_node(mib));
         rig.run(0.2);
         rig

@@ -30,6 +30,7 @@ fn a_new_cell_outlives_a_blackout_at_any_moment_before_it_has_recorders() {
         cluster.black_out();
         cluster.heal();
         cluster.settle();
+        cluster.begin_cell(0);
         cluster.create_volume("disk", 256, copies(3), false);
         write(&cluster, 0..1, OLD);
         assert_eq!(read(&cluster, 0), Some(OLD), "seed {seed}");
@@ -47,6 +48,7 @@ fn a_store_that_goes_back_to_any_moment_of_its_beginning_is_recovered() {
         cluster.world.run_for(seed as u32 * 15 * MILLISECOND);
         let old = cluster.stores[0].image();
         cluster.settle();
+        cluster.begin_cell(0);
         cluster.create_volume("disk", 256, copies(3), false);
         write(&cluster, 0..1, NEW);
         cluster.black_out();
@@ -98,6 +100,7 @@ fn a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_fir
             cluster.heal();
             cluster.world.run_for(15 * SECOND);
         }
+        cluster.begin_cell(0);
         cluster.create_volume("disk", 256, copies(3), false);
         write(&cluster, 0..1, OLD);
         assert_eq!(read(&cluster, 0), Some(OLD), "seed {seed}");

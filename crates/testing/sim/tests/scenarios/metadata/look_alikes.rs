@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use weir_commands::admin::ListVolumes;
 use weir_commands::recovery::{AcceptLoss, RecoverMetadata, Recovery};
+use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::Gate;
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Gateway, Node};
@@ -342,7 +343,36 @@ fn three_blank_nodes_on_an_erased_store_deny_no_volume() {
     assert_eq!(cluster.volumes().len(), 1);
 }
 
-/// Every process has just what it would have in a new cluster, so the creation must succeed. The new volume even gets the name
+#[test]
+fn no_creation_begins_a_cell_on_an_erased_store() {
+    let cluster = Cluster::new(1, patient(8));
+    replicated(&cluster, 3, 8);
+    (0..3).for_each(|node| cluster.destroy(node));
+    cluster.erase_controllers_disks();
+    erase_in_a_blackout(&cluster, &[3, 4, 5, 6, 7]);
+    cluster.world.run_for(10 * SECOND);
+    let create = CreateVolumes {
+        request: 1,
+        names: vec!["another".into()],
+        size_bytes: 1 << 20,
+        policy: crate::copies(2),
+        shared: false,
+        tenant: None,
+        cell: None,
+        stays_uncompressed: Default::default(),
+        flash: Default::default(),
+        filled_by: Default::default(),
+    };
+    let refusal = cluster.ask(&create).expect_err("it is created");
+    assert!(refusal.to_string().contains("weir metadata begin"), "{refusal}");
+    assert!(cluster.try_ask(&ListVolumes).is_none(), "the former volume is denied");
+
+    cluster.heal();
+    cluster.go_on();
+    assert_eq!(cluster.volumes()[0].info.name, "disk");
+}
+
+/// Every process has just what it would have in a new cluster, so the operator's word must be taken. The new volume even gets the name
 /// and the number of the former one.
 #[test]
 fn a_cell_that_is_begun_on_an_erased_store_neither_denies_nor_harms_a_former_volume() {
@@ -357,6 +387,7 @@ fn a_cell_that_is_begun_on_an_erased_store_neither_denies_nor_harms_a_former_vol
     cluster.erase_controllers_disks();
     erase_in_a_blackout(&cluster, &former);
     cluster.world.run_for(10 * SECOND);
+    cluster.begin_cell(0);
     cluster.create_volume("disk", 8, crate::copies(2), false);
     write(&cluster, &plain_client(&cluster, 0, "disk"), NEW);
 
