@@ -478,6 +478,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Without controllers, a reader stopped if its volume had no owner](bugs/reader-without-an-owner.md)
 - [Thousands of readers that left together deposed every leader](bugs/readers-depose-every-leader.md)
 - [Clones that were only read stopped all writes](bugs/reading-clones-stops-writes.md)
+- [Open: reads wait for ten minutes after a takeover beside two dead nodes](bugs/reads-wait-after-a-takeover.md)
 - [Real disks and kernels do more than files did](bugs/real-disks.md)
 - [A recovery said that the metadata was whole](bugs/recovery-says-whole.md)
 - [A recovery kept asking for names that it had been given](bugs/recovery-without-two-never-ends.md)

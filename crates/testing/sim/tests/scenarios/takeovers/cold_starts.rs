@@ -232,6 +232,20 @@ fn three_copies_are_served_unaided_beside_two_if_two_recorders_die_with_the_cont
 }
 
 #[test]
+#[should_panic(expected = "the read waits")]
+fn a_volume_is_read_after_a_takeover_although_its_last_writes_have_nowhere_to_be_copied() {
+    let cluster = Cluster::new(1, patient(4));
+    let volume = replicated(&cluster, 3, 8);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..8);
+    for &node in &cluster.first_extent_nodes()[..2] {
+        cluster.process(Node(node)).lose_power();
+    }
+    cluster.restart(Gateway(0));
+    assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND), "the read waits");
+}
+
+#[test]
 fn two_dead_nodes_need_no_word_although_the_controller_and_the_gateway_fail_with_them() {
     for nodes in 5..=8 {
         let cluster = Cluster::new(1, Shape::roomy(nodes));
