@@ -140,7 +140,8 @@ impl Membership {
         if node.record.disk != beat.disk {
             tracing::warn!(node = node.name(), "a node has rejoined with other disks");
             // New disks are how a node that was retired is put back to work.
-            node.record.draining &= !node.pieces.is_empty();
+            node.has_rejoined_drained = node.is_drained();
+            node.record.draining &= !node.has_rejoined_drained;
             let former = node.record.former_disks.get().into_iter().flatten().copied();
             let are_new = former.clone().all(|disk| disk != beat.disk);
             let former = [node.record.disk].into_iter().chain(former.filter(|&disk| disk != beat.disk));

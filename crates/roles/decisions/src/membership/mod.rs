@@ -75,6 +75,8 @@ pub struct Node {
     pub heard: bool,
     /// Whether it has called since an operator last said to go on without it.
     has_called_since_word: bool,
+    /// Whether it had been drained when it last got other disks, in this term.
+    has_rejoined_drained: bool,
     /// Whether it has sent back a metadata version of this term.
     pub has_acknowledged_term: bool,
     last_heard: Instant,
@@ -356,6 +358,7 @@ impl Membership {
             came_empty: false,
             heard: false,
             has_called_since_word: false,
+            has_rejoined_drained: false,
             has_acknowledged_term: false,
             last_heard: cx.now,
             calls: calls::Calls::new(cx.now),

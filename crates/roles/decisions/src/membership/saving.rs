@@ -35,7 +35,7 @@ impl Node {
         !self.record.lost && self.record.maintenance.is_none() && !self.is_drained()
     }
 
-    fn is_drained(&self) -> bool {
+    pub(super) fn is_drained(&self) -> bool {
         self.record.draining && self.pieces.is_empty()
     }
 }
@@ -181,9 +181,11 @@ impl Membership {
     /// Counts the domains of these recorders, and of the nodes that may have come back from maintenance to record again. A node
     /// that has been drained takes no writes.
     pub fn count_unheard_domains(&self, recorders: &[String]) -> usize {
+        let was_drained =
+            |node: &Node| node.is_drained() || node.has_rejoined_drained && !self.has_validated_store();
         count_domains(self.all.iter().filter(|node| match node.record.maintenance {
             Some(_) => !self.recording.reports.has_answered(node.name()),
-            None => recorders.contains(&node.record.profile.name) && !node.is_drained(),
+            None => recorders.contains(&node.record.profile.name) && !was_drained(node),
         }))
     }
 }

@@ -2,6 +2,7 @@
 
 use weir_commands::admin::{MaintainNode, ResumeNode};
 use weir_commands::volumes::GrowVolume;
+use weir_core::AfterBlackout;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Guest, Outcome, Shape};
 use weir_wire::WarningCode;
@@ -199,7 +200,7 @@ fn a_node_is_not_declared_lost_for_the_time_that_it_has_waited_for_the_store_to_
 
 /// Of three recorders, a blank one and one that has restarted would be too many.
 #[test]
-fn a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered_unaided() {
+fn a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered() {
     for seed in 0..4 {
         let cluster = cell_of(5, seed);
         let (volume, old) = (replicated(&cluster, 3, BLOCKS), cluster.stores[0].image());
@@ -217,6 +218,11 @@ fn a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_r
         cluster.destroy(2);
         cluster.restart(Node(3));
         cluster.heal();
+        if cluster.shape.after_blackout == AfterBlackout::Wait {
+            cluster.world.run_for(10 * SECOND);
+            assert_eq!(cluster.advised_word(), Some(vec![Node(2).to_string()]), "seed {seed}");
+            cluster.go_on();
+        }
         assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
     }
 }
@@ -239,5 +245,5 @@ fn nodes_whose_maintenance_has_been_accepted_can_all_be_stopped_at_once() {
 }
 
 again_with_the_word_in_advance! {
-    a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered_unaided,
+    a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered,
 }
