@@ -11,8 +11,9 @@ And a node counted as absent for as long as some gateway's last warning named it
 ## The fix
 
 The word says that the disks of those who answer have not gone back, and a disk goes back only with a restart. So the leader ends every word when any node restarts. A restarted node answers no fence before the leader has accepted it, and no store is validated before that either.
-The word also ends for a node that is back with all its disks, and for one that lacked only a disk and falls silent. While a node is up, a log goes on only without a copy of which that node says that its disk has failed.
-Only the leader's own sight now makes a node absent.
+The word also ends for a node that is back with all its disks, and for one that lacked only a disk and falls silent. While a node answers its gateway, a log goes on only without a copy of which that node says that its disk has failed.
+A gateway's warning makes a node absent only once the leader has heard that node for 5 s, so that the warning is not from before its return.
+We first went by the leader's own sight alone. A node that no gateway could reach then held its logs up for 22 s longer, until the leader's checks had found it isolated.
 
 | Option | Verdict |
 |---|---|
@@ -23,7 +24,8 @@ Only the leader's own sight now makes a node absent.
 
 ## What it costs
 
-If a node restarts before an idle volume's log has been ended, status asks for the word again. A log that waits for a node which only its gateway cannot reach is no longer ended by a word.
+If a node restarts before an idle volume's log has been ended, status asks for the word again.
+If a node that lacked only a disk dies, the word lasts for the 1.5 s that the leader takes to notice. It then covers only logs from before the word, whose other nodes have not restarted since.
 
 ## Tests
 

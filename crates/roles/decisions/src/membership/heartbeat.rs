@@ -64,6 +64,9 @@ impl Membership {
         beat: &Heartbeat,
     ) -> NodeChange {
         let node = self.node_mut(id);
+        if !node.answers(cx.now) {
+            node.answering_since = cx.now;
+        }
         (node.heard, node.has_called_since_word) = (true, true);
         node.last_heard = cx.now;
         node.load = beat.load;
@@ -135,7 +138,7 @@ impl Membership {
                 node.predecessors.remove(0);
             }
             node.predecessors.push(node.record.incarnation);
-            node.counters = Counters::default();
+            (node.counters, node.answering_since) = (Counters::default(), cx.now);
         }
         if node.record.disk != beat.disk {
             tracing::warn!(node = node.name(), "a node has rejoined with other disks");

@@ -80,6 +80,8 @@ pub struct Node {
     /// Whether it has sent back a metadata version of this term.
     pub has_acknowledged_term: bool,
     last_heard: Instant,
+    /// When it last restarted, or ended a silence.
+    answering_since: Instant,
     calls: calls::Calls,
     isolation: isolation::Isolation,
     late_reports: lateness::LateReports,
@@ -361,6 +363,7 @@ impl Membership {
             has_rejoined_drained: false,
             has_acknowledged_term: false,
             last_heard: cx.now,
+            answering_since: cx.now,
             calls: calls::Calls::new(cx.now),
             isolation: isolation::Isolation::new(cx.now, self.all.len()),
             late_reports: Default::default(),

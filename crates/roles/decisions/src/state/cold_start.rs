@@ -67,8 +67,13 @@ impl ControllerState {
         !self.is_validated() && self.check_store().is_ok() && self.have_all_nodes_called()
     }
 
+    /// Whether the node or one of its disks is away, if only for a gateway.
     fn is_absent(&self, id: NodeId) -> bool {
-        self.nodes[id].is_absent(self.cx.now)
+        let (now, node) = (self.cx.now, &self.nodes[id]);
+        let mut waits = self.sessions.values().flat_map(|session| &session.waits);
+        let is_named =
+            |it: &Warning| it.code == WarningCode::LogEndUnknown && it.is_about(Subject::Node, node.name());
+        node.is_absent(now) || node.answers(now) && node.is_long_back(now) && waits.any(is_named)
     }
 
     pub(super) fn end_word_on(&mut self, id: NodeId) {
@@ -78,7 +83,7 @@ impl ControllerState {
     }
 
     pub(super) fn end_word_if_outdated(&mut self, id: NodeId) {
-        if self.nodes.has_outlived_excuse(self.cx.now, id) {
+        if self.nodes.has_outlived_excuse(self.cx.now, id, || self.is_absent(id)) {
             self.end_word_on(id);
         }
     }

@@ -108,10 +108,11 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
             continue;
         }
         let silent = copies.iter().zip(&outcomes).filter_map(|(copy, outcome)| Some((copy, outcome.err()?)));
-        // The word on a node that is up covers only what that says it lacks.
+        // The word on a node that answers covers only what that says it lacks.
         let is_excused = |nth: usize| {
             let OpenCopy { node, piece, .. } = &copies[nth];
-            node.is_excused(*piece) && (outcomes[nth] == Err(Silence::DiskFailed) || !node.is_up())
+            node.is_excused(*piece)
+                && (outcomes[nth] == Err(Silence::DiskFailed) || !node.is_up() || node.is_unresponsive())
         };
         if let Some(end) = end_without(rule, &answers, is_excused) {
             let volume = &ownership.info.name;
