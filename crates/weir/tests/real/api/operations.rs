@@ -38,6 +38,7 @@ fn every_operation_succeeds_for_a_platform() {
 
     let disk = call(&format!(r#"PUT volumes/disk {{"size_bytes": {MIB}, "cell": 0}}"#));
     call("PUT volumes/disk/snapshots/a");
+    call("GET volumes/disk/rollback?snapshot=a");
     call(&format!(r#"POST volumes/disk/rollback {{"snapshot": "a", "volume_id": {}}}"#, disk["id"]));
     let backup = finish(r#"PUT volumes/disk/backups/r {"target": "vault"}"#);
     let path = format!("backup-targets/vault/backups/{}", text(&backup["backup"]).replace('@', "/"));
