@@ -45,6 +45,7 @@ Until `weir upgrade finish` the cell cannot keep checksums. A mover then compare
 - The source is read twice, but for its zeros. Where the source or its link is the limit, an import takes twice as long.
 - The command takes up to 2 s longer, and a guest's first read beyond what that has surveyed waits about as long again.
 - After a change of mover or leader, what is left is read three times if the disk is over 2 GiB. A guest's first read in a stretch then waits for all of that, which is 20 MiB of a disk of 40 GiB, and 512 MiB of 1 TiB.
+- A bad sector in a sample makes the whole source unusable, and one that comes after the survey can cost its whole stretch. A rescued copy then needs `--again --force`.
 - A source that is lost during the survey has given the volume only what its guest has read.
 - The record and each of the mover's calls grow by up to 16 KiB for an import. The mover keeps 4 MiB for each TiB of data.
 

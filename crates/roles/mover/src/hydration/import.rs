@@ -315,7 +315,11 @@ impl Source for Reading<'_> {
         };
         let stored = match whom {
             For::Guest => all.clone().filter(|&it| import.at_hand(it) != Some(ZEROS)).collect(),
-            For::Background => import.checked(whom, ask).await?,
+            For::Background => match import.checked(whom, ask).await {
+                // A damaged stretch is put off when it is read, and must not hold up the others.
+                Err(Setback::Final(_)) if !import.disk.is_rejected() => all.clone().collect(),
+                stored => stored?,
+            },
         };
         Ok(Blocks::by_section(stored.into_iter().map(|it| it * CHUNK_BYTES..(it + 1) * CHUNK_BYTES)))
     }
