@@ -12,6 +12,8 @@
 
 **The cost.** An export gives at most 4 MiB for each round trip, which is 200 MiB/s at 20 ms.
 
+**Test.** `a_guest_s_read_waits_behind_only_a_few_chunks_of_an_export`.
+
 ## Open: a write of a part of a block
 
 It waits while no mover runs, since the rest of its block must be fetched first. Logging it as a fragment would need a map that says which of a block's sectors stand for the source's, and every reader of fragments would have to learn that. It was not tried.

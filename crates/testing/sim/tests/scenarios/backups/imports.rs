@@ -185,6 +185,26 @@ fn a_sibling_that_differs_only_where_nothing_has_been_read_is_noticed() {
 }
 
 #[test]
+fn a_guest_s_read_waits_behind_only_a_few_chunks_of_an_export() {
+    let site = Site::new(0, Shape { movers: 1, ..Shape::of_mebibytes(&[256; 5]) });
+    let (cluster, host, source) = (&site.cluster, site.client.host(), site.create("disk", 64 * MIB));
+    (0..64).for_each(|nth| write(&site, &source, nth * MIB, MIB));
+    site.take_snapshot(&source, "v1");
+    begin(&site, &format!("nbd://{}/disk@v1", Gateway(0).nbd_address()), "new");
+    let guest = plain_client(cluster, 1, "new");
+    cluster.wait("a write", guest.write(0, vec![1; 4096].into())).unwrap();
+    // A chunk passes this twice, so each takes a quarter of a second.
+    cluster.world.narrow(&Gateway(0).to_string(), 8 << 20);
+    cluster.restart(Mover(0));
+    let [_with_the_opening, waits @ ..] = [60, 61, 62, 63].map(|nth| {
+        let began = host.now();
+        cluster.wait("a read", guest.read(nth * MIB, 4096)).unwrap();
+        host.now() - began
+    });
+    assert!(waits.iter().all(|it| *it < 3 * SECOND), "{waits:?}");
+}
+
+#[test]
 fn an_operator_gives_an_import_its_source_under_another_url_and_another_disk_only_by_force() {
     let (site, source) = with_disk(1);
     let image = source.contents.borrow().image();
