@@ -32,4 +32,4 @@ A pod with the node's network and raw sockets can still read the traffic.
 
 Cinder cannot use a password, since os-brick looks in sysfs for the NQN that it has asked for. The Proxmox plugin asks for none, since `nvme connect` has not been tried with one. Their guests see no sysfs of the host, but a container on a Proxmox node does.
 
-**The tests.** `nothing_that_a_node_shows_its_pods_opens_its_disks` and `a_disk_from_before_the_upgrade_is_kept_and_gets_a_password_when_it_is_attached_again`, in `real::csi::pods`.
+**The tests.** `nothing_that_a_node_shows_its_pods_opens_its_disks` and `a_disk_from_before_the_upgrade_is_kept_and_gets_a_password_when_it_is_attached_again`, in `real::csi::pods`. The first fails with 0.4.0, where the pod opens the disk. `an_attachment_s_password_reaches_no_reader_and_no_node` is in `real::api::roles`.

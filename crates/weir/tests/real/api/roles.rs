@@ -304,6 +304,34 @@ fn no_controller_sends_a_reader_an_attachment_s_key_for_nvme() {
 }
 
 #[test]
+fn an_attachment_s_password_reaches_no_reader_and_no_node() {
+    let cluster = start(1, "nvme = true");
+    let platform = User::new(&cluster, "platform", "cloud");
+    platform.create("plainly-named", "");
+    platform.expect(
+        201,
+        r#"PUT volumes/plainly-named/attachments/h1 {"gateways": ["g0"], "nvme_password": true}"#,
+    );
+    let [shown, password] = [&User::new(&cluster, "reader", "reader"), &platform].map(|user| {
+        let reports = call(user, None, "c0", &ListVolumes).unwrap().unwrap();
+        *reports[0].attachments.holder.as_ref().unwrap().nvme_password.get().unwrap()
+    });
+    assert!(shown == weir_core::NvmePassword::HIDDEN && password != shown);
+
+    cluster.run("down");
+    let files = ["n0", "n1", "n2", "n3"]
+        .map(|node| crate::security::sealed_copies::files_in(&cluster.directory(node)));
+    let mut copies = 0;
+    for file in files.concat() {
+        let bytes = std::fs::read(&file).unwrap();
+        let has = |part: &[u8]| memchr::memmem::find(&bytes, part).is_some();
+        assert!(!has(&password.0), "{} has the password", file.display());
+        copies += usize::from(has(b"\x0dplainly-named") && has(b"\x02h1"));
+    }
+    assert!(copies >= 2, "the search does not reach the copies");
+}
+
+#[test]
 fn a_tenant_s_admin_cannot_give_its_volume_the_token_of_an_attachment_in_another_cell() {
     let cluster = start(2, "");
     let [red, blue] = ["red", "blue"].map(|name| User::new(&cluster, "tenant-admin", name));
