@@ -211,6 +211,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 - [A repeated abort took the running guest's disk](bugs/abort-beside-a-lingering-source.md)
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
+- [An added cell has no mover and no target](bugs/added-cell-has-no-mover.md)
 - [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [The API's import could never succeed](bugs/api-import-never-worked.md)
@@ -230,6 +231,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A fast writer took the whole allowance for garbage, and nobody merged](bugs/boosted-share-stalls-a-neighbour.md)
 - [A Connect that broke off counted as its host's goodbye](bugs/broken-connect-was-a-goodbye.md)
 - [A mirror's saved record could abort every leader](bugs/broken-mirror-record.md)
+- [A mover that cannot work keeps the work](bugs/broken-mover-keeps-the-work.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
 - [After a restore of the metadata, a cancellation deleted a finished backup](bugs/cancel-deleted-a-finished-backup.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
@@ -238,6 +240,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A client that took the gateways in turn had a cap at each (P46)](bugs/caps-in-turn.md)
 - [A snapshot kept for ever the cap that it was taken under (P46)](bugs/caps-of-snapshots.md)
 - [A cell that was gone could not be replaced under a running gateway](bugs/cell-gone-for-good.md)
+- [A cell that refuses is chosen again and again](bugs/cells-that-refuse-are-chosen.md)
 - [A snapshot forgot its last writes when the map's memory was short](bugs/checkpoint-of-a-snapshot.md)
 - [Maintenance and drains were approved unchecked (R4)](bugs/checks-without-facts.md)
 - [Calls at once for a multi-attach volume ended the wrong attachment, or none](bugs/cinder-calls-at-once.md)
@@ -272,6 +275,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Damage under a hydrating guest went unreported](bugs/damage-under-a-guest-was-unreported.md)
 - [What waited for one cell held up the others (P52)](bugs/dead-cell-holds-room.md)
 - [A dead gateway kept a detached volume in use](bugs/dead-gateway-holds-a-detached-volume.md)
+- [One dead link stops a hydrating guest](bugs/dead-link-stops-a-hydrating-guest.md)
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
 - [With one silent name server, nothing could make a new connection (H8)](bugs/dead-name-server.md)
 - [A deleted volume went on taking writes](bugs/deleted-volume-served-on.md)
@@ -291,7 +295,9 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A drain said to erase a node that had data](bugs/drain-believes-an-old-store.md)
 - [A drain counted nodes in doubt as room](bugs/drain-counts-doubted.md)
 - [New data took reserved room while a node was draining](bugs/drain-frees-no-room.md)
+- [Draining a cell pages](bugs/drain-of-a-cell-pages.md)
 - [A drain vouched for blank files beneath a late mount](bugs/drain-vouches.md)
+- [A drained cell counts as free space](bugs/drained-cell-counts-as-free.md)
 - [A node whose only flash had been drained vouched for nothing after a restart](bugs/drained-flash-vouches-for-nothing.md)
 - [A drain said that a node could be erased while it was still a recorder](bugs/drained-node-still-records.md)
 - [Two drains that never ended](bugs/drains-that-never-end.md)
@@ -371,7 +377,9 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A write that was sent again kept the last reserve from the cleaners](bugs/idle-reserve.md)
 - [An import failed at a redirect to HTTPS, and gave errors while its server restarted](bugs/import-failed-at-a-redirect-or-a-restart.md)
 - [An import mixed two disks, and reported success](bugs/import-mixed-two-disks.md)
+- [An import spends the credit of an outage](bugs/import-spends-the-credit.md)
 - [A volume in use was deleted or rolled back without --force (L11)](bugs/in-use-at-a-silent-gateway.md)
+- [Instant restores swell the mover and the gateway](bugs/instant-restores-swell-the-mover.md)
 - [The only client of a shared volume was disconnected (P61)](bugs/joined-ranges.md)
 - [A change of TLS key made Linux drop its path](bugs/key-update-drops-path.md)
 - [After `verify` had found damage, the next 30 backups inherited it](bugs/known-damage-was-inherited.md)
@@ -505,6 +513,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node or disk that was replaced under a leader of 0.2.0 shut the node out](bugs/replaced-under-an-old-leader.md)
 - [A disk that dropped off its bus was never used again (R5)](bugs/replugged-disks.md)
 - [A `weir restart` that was cut short could not be repeated for five minutes](bugs/restart-cannot-be-repeated.md)
+- [A restarted mover begins again](bugs/restarted-mover-begins-again.md)
 - [Guests that wrote now and then filled the nodes' tables](bugs/resting-volumes-fill-the-tables.md)
 - [A guest that has rested since a change of owner cannot write in an outage](bugs/resting-writer-waits.md)
 - [After a blackout, a client that kept changing gateways was never served (H6)](bugs/restless-client.md)
@@ -515,9 +524,11 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A restore served older bytes, with no error](bugs/restore-in-silence.md)
 - [A restore wiped another cell's metadata (M6)](bugs/restore-into-wrong-cell.md)
 - [After a restore, writes from before the backup read as older bytes (M5)](bugs/restore-serves-old-bytes.md)
+- [Restored clones do not fit](bugs/restored-clones-do-not-fit.md)
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
+- [A retired cell stops tenants in all others](bugs/retired-cell-stops-tenants.md)
 - [Nodes that returned after a repair stopped all overwrites](bugs/returned-nodes-stop-overwrites.md)
 - [A snapshot's merge could drop a lost page of its map that had returned](bugs/returned-page-of-a-snapshot.md)
 - [A disk that came back empty counted as whole](bugs/returning-disks.md)
@@ -547,7 +558,9 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A lost block could not return once its extent had been signed](bugs/signed-beside-unsigned-formers.md)
 - [One silent cell kept the others' volumes from being attached (P52, P80)](bugs/silent-cell-stops-attaching.md)
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
+- [On a slow link no shipment ends](bugs/slow-link-carries-nothing.md)
 - [A scrub of a few dozen MiB had not ended after two minutes (H14)](bugs/slow-scrub.md)
+- [Slow shipments hold up the others](bugs/slow-shipments-hold-up-others.md)
 - [With a slow store, no attach was confirmed](bugs/slow-store-confirms-no-attach.md)
 - [A slow store held writes up where a dead one did not](bugs/slow-store-leaves-credit-unused.md)
 - [A small cell that had lost its store and a node gave errors for every volume](bugs/small-cell-without-its-store.md)
@@ -611,6 +624,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Status called a cell whole while its recorders were not (P30)](bugs/up-before-recording.md)
 - [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
 - [Mirrors used up a cell's volume numbers](bugs/volume-numbers-run-out.md)
+- [A volume that gets no flash stays pending](bugs/volume-without-flash-stays-pending.md)
+- [Two imports that wait for room stop a whole mover](bugs/waiting-imports-stop-a-mover.md)
 - [One waiting write ended a Linux host's reads](bugs/waiting-write-ends-reads.md)
 - [What must wait for a controller](bugs/waits-in-an-outage.md)
 - [Some warnings of status reached no alert (P145)](bugs/warnings-without-alerts.md)

@@ -3,6 +3,7 @@
 mod buckets;
 mod hydration;
 mod s3;
+mod slow_links;
 
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;

@@ -9,14 +9,21 @@ mod increments;
 mod keys;
 mod kills;
 mod pace;
+mod placement;
 mod proof;
 mod requests;
 mod schedules;
+mod setbacks;
 mod targets;
+mod turns;
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use weir_admin::backups::Shipment;
-use weir_sim::Shape;
+use weir_host::bucket::OpenBucket;
 use weir_sim::backups::{Disk, Made, Site};
+use weir_sim::{Cluster, Machine, Shape};
 
 const MIB: u64 = 1 << 20;
 
@@ -37,9 +44,8 @@ fn start_backup(Site { cluster, client }: &Site, volume: &str) -> Shipment {
 }
 
 fn write(site: &Site, disk: &Disk, offset: u64, bytes: u64) {
-    let (host, mut data) = (site.cluster.world.host(), vec![0; bytes as usize]);
-    rand::RngCore::fill_bytes(&mut host.rng(), &mut data);
-    site.cluster.wait("a write", disk.write(&host, offset..offset + bytes, data.into(), false));
+    let (host, data) = (site.cluster.world.host(), noise(site, bytes));
+    site.cluster.wait("a write", disk.write(&host, offset..offset + bytes, data, false));
 }
 
 fn paths_with(site: &Site, part: &str) -> Vec<String> {
@@ -53,4 +59,30 @@ fn stored_bytes(site: &Site) -> usize {
 fn snapshots(site: &Site) -> Vec<String> {
     let listed = site.cluster.ask(&weir_commands::snapshots::ListSnapshots { volumes: Vec::new() });
     listed.unwrap().into_iter().map(|it| it.info.name).collect()
+}
+
+fn noise(site: &Site, bytes: u64) -> Bytes {
+    let mut data = vec![0; bytes as usize];
+    rand::RngCore::fill_bytes(&mut site.cluster.world.host().rng(), &mut data);
+    data.into()
+}
+
+fn look_at(site: &Site, shipment: &Shipment) -> Shipment {
+    site.cluster.wait("a look", site.client.shipment(shipment.id)).unwrap()
+}
+
+/// It must not fail.
+fn is_done_within(site: &Site, shipment: &Shipment, limit: Duration) -> bool {
+    let end = site.client.await_shipments(vec![shipment.clone()], &|_, _| ());
+    site.cluster.world.try_block_on(limit, end).map(Result::unwrap).is_some()
+}
+
+/// Starts a further mover, which finds its own buckets at the targets' addresses.
+fn start_mover(cluster: &Cluster, open_bucket: OpenBucket) {
+    let (name, gateway) = (Machine::Mover(cluster.shape.movers).to_string(), Machine::Gateway(0));
+    let (process, cluster) = (cluster.world.start(&name), cluster.shape.front_addresses());
+    let config =
+        weir_mover::Config { name, cluster, gateway: gateway.to_string(), nbd: gateway.nbd_address() };
+    let running = weir_mover::run(process.host(), config, open_bucket, Default::default());
+    process.spawn(async { match running.await {} });
 }

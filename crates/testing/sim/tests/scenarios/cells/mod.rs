@@ -5,3 +5,4 @@ mod dead_cells;
 pub mod directory_stores;
 mod hidden_names;
 mod outages;
+mod refusals;

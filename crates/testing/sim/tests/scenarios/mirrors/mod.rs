@@ -4,6 +4,7 @@ mod contents;
 mod kills;
 mod limits;
 mod parts;
+mod slow_links;
 mod soundness;
 
 use weir_commands::mirrors::MirrorChange;

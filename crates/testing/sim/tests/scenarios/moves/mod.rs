@@ -1,9 +1,11 @@
 //! Moves between cells.
 
 mod contents;
+mod drains;
 mod faults;
 mod handover;
 mod identity;
+mod movers;
 mod room;
 mod soundness;
 
