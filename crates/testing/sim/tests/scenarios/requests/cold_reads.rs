@@ -65,7 +65,7 @@ fn first_cold_extent(cluster: &Cluster) -> (ExtentId, ExtentShape) {
 /// Flips a bit of a slot on every node. It is found by its tag.
 pub fn rot_slot(cluster: &Cluster, extent: ExtentId, slot: u32) {
     let tag = (6 | (extent.number.0 % (1 << 36)) << 4 | u64::from(slot) << 40).to_le_bytes();
-    let tag = [&[0; 16][..], &tag, &extent.volume.serial.to_le_bytes()].concat();
+    let tag = [&[0; 16][..], &tag, &extent.volume.serial.to_le_bytes()[..4]].concat();
     let drives = (0..cluster.shape.nodes()).flat_map(|node| cluster.drives_of(node, ""));
     let rotten = drives.map(|drive| drive.find(&tag).into_iter().map(|at| drive.flip_bit(at)).count());
     assert!(rotten.sum::<usize>() >= 2);
