@@ -87,6 +87,7 @@ fn a_shared_volume_is_demoted_only_without_clients() {
     let sites = Pair::sites(0, [shape(), shape()]);
     let disks = vec![sites[EAST].create_in(None, "a", 8 * MIB, true)];
     let pair = Pair::new(sites, disks);
+    pair.wait("the first copy", pair.catch_up());
     pair.wait("writes", pair.scribble(10));
     assert_eq!(try_change(&pair, EAST, Demote), Err(ErrorCode::VolumeInUse));
     pair.disks[0].disconnect();
