@@ -1,5 +1,6 @@
 //! How a node's silence makes it suspect and then lost, and how it comes up again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::NodeId;
@@ -14,6 +15,10 @@ use crate::context::{Context, OWN_PAUSE, TICK};
 const UPTIME_PER_DOWNTIME: u32 = 4;
 /// A process that was refused stays in status for this long.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(10);
+
+pub fn count_domains<'a>(nodes: impl Iterator<Item = &'a Node>) -> usize {
+    nodes.map(|node| node.domain_number).collect::<BTreeSet<_>>().len()
+}
 
 impl Membership {
     /// Stops every node's clock for a `pause` of the controller's own.
@@ -101,13 +106,14 @@ impl Membership {
         }
     }
 
-    /// Whether this controller hears from fewer nodes than it misses. That is nearly always its own network, and
+    /// Whether this controller hears from fewer failure domains than it misses. That is nearly always its own network, and
     /// what it then believes of the cell's room is wrong.
-    pub fn misses_most_nodes(&self, now: Instant) -> bool {
+    pub fn misses_most_domains(&self, now: Instant) -> bool {
         let members = || self.iter().map(|(_, node)| node).filter(|node| !node.record.forgotten);
         let is_present = |node: &&Node| node.is_up() || node.answers(now);
         let missed = members().filter(|node| !is_present(node) && !node.pieces.is_empty());
-        missed.count() > members().filter(is_present).count()
+        let missed = count_domains(missed);
+        missed > 0 && missed > count_domains(members().filter(is_present))
     }
 
     /// The node may have lost pieces, or can store none. It is not up again before its next inventory.

@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 use std::time::Duration;
 
+pub use health::count_domains;
 pub use heartbeat::{MAX_TEXT_BYTES, Registration};
 pub use inventory::{Comparison, Finding, slots_taken};
 pub use isolation::Hidden;

@@ -199,7 +199,7 @@ impl SpaceAccounts {
         let is_scarce = levels_in_use().any(|level| level.is_scarce);
         // A controller that hears few nodes sees little room. Cleaning by that view would rewrite the cell's stripes
         // as copies on those few nodes, so it leaves the cleaners as they are.
-        let (under_pressure, garbage_allowance) = if nodes.misses_most_nodes(cx.now) {
+        let (under_pressure, garbage_allowance) = if nodes.misses_most_domains(cx.now) {
             (false, self.summary.garbage_allowance)
         } else {
             // What trims have taken is known only once their extents have been sealed.
@@ -213,7 +213,7 @@ impl SpaceAccounts {
             )
         };
         let small_extent_slots = self.small_extent_slots(extents);
-        let lacks_entries = !nodes.misses_most_nodes(cx.now)
+        let lacks_entries = !nodes.misses_most_domains(cx.now)
             && volumes
                 .copies_in_use()
                 .any(|copies| self.domains > copies.into() && self.level(copies).are_entries_scarce());

@@ -18,7 +18,7 @@ use weir_host::Instant;
 use weir_wire::types::NodeState;
 
 use crate::extents::Extents;
-use crate::membership::Membership;
+use crate::membership::{Membership, count_domains};
 use crate::ownership::{Volume, Volumes};
 use crate::space::{Backlog, SpaceAccounts};
 
@@ -180,12 +180,12 @@ fn share_for_bursts(volumes: usize, spare_bytes: u64, live_bytes: u64) -> f64 {
     (1.0 - allowance::GARBAGE_SHARE) * (FEW_VOLUMES / volumes as f64).max(ampleness).clamp(0.5, 1.0)
 }
 
-/// Returns the capacity of the suspect nodes. None of them counts if they are many, since that is probably the network.
+/// Returns the capacity of the suspect nodes. None of them counts if they are in many failure domains, since that is probably the network.
 fn at_risk_bytes(nodes: &Membership) -> u64 {
-    let suspects = nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
-    let (count, bytes) = suspects
-        .fold((0, 0), |(count, bytes), (_, node)| (count + 1, bytes + node.record.profile.usable_bytes));
-    if 3 * count > nodes.ids().count() { 0 } else { bytes }
+    let all = || nodes.iter().map(|(_, node)| node);
+    let suspects = || all().filter(|node| node.state == NodeState::Suspect);
+    let bytes = suspects().map(|node| node.record.profile.usable_bytes).sum();
+    if bytes > 0 && 3 * count_domains(suspects()) > count_domains(all()) { 0 } else { bytes }
 }
 
 #[cfg(test)]

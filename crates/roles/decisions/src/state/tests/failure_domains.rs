@@ -266,3 +266,18 @@ fn a_node_whose_label_differs_from_another_only_in_case_or_spaces_is_turned_away
         assert!(rig.warns("its rack \"R0\" differs from \"r0\" only in case or spaces"));
     }
 }
+
+#[test]
+fn cleaning_is_steered_while_the_one_machine_that_has_most_nodes_is_away() {
+    let mut rig = Rig::new(&[]);
+    for node in 0..9 {
+        rig.add_node(if node < 5 { 48 } else { 128 });
+        rig.nodes[node].beat.profile.labels.machine = Some(format!("m{}", node.max(4)));
+    }
+    rig.run(0.2);
+    let (_, owned) = rig.attach(copies(3));
+    rig.fill(owned);
+    (0..5).for_each(|node| rig.kill(node));
+    rig.run(10.0);
+    assert!(rig.cell.space.summary().under_pressure);
+}
