@@ -327,9 +327,16 @@ impl Rewrites {
                     .take_while(|(_, it)| log.young.last().is_none_or(|young| it.number < young.number))
             };
             let first_old = |below| old().next().map(|(_, it)| it).filter(|it| it.number < below);
+            // Until a restore is finished, rewriting what it keeps would take room and give none back.
+            let is_freed =
+                |extent: &Extent| !extent.layout.pieces().iter().any(|it| env.space.must_keep(it.id));
             // One that cannot be flushed must not hold up the rest.
             let goes_on = first_old(due.old_below).is_none() || !is_moving(due.first_old, now);
-            if goes_on && old_turns > 0 && self.is_turn_of_optional_work(env, repairs) {
+            if goes_on
+                && old_turns > 0
+                && old().next().is_none_or(|(_, it)| is_freed(it))
+                && self.is_turn_of_optional_work(env, repairs)
+            {
                 let (from, mut taken_slots) = (due.old_below, 0);
                 for (&id, extent) in old().skip_while(|(id, _)| id.number < from) {
                     self.charge_optional_rewrite(env, repairs, id, &extent.layout);

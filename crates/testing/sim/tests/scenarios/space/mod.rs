@@ -16,4 +16,5 @@ mod returned_nodes;
 mod runs;
 mod shared_fragments;
 mod swelling;
+mod unfinished_restores;
 mod unusable_room;
