@@ -425,6 +425,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A migration could undo a write, or take a running guest's disk away](bugs/migration.md)
 - [Five ways in which a mirror stopped, swelled or fell behind](bugs/mirrors-at-their-limits.md)
 - [Status advised forcing a healthy guest's volume, and missed a stopped gateway](bugs/missing-gateways.md)
+- [Overwrites stopped while the machine with most nodes was away](bugs/most-nodes-on-one-machine.md)
 - [A move built on a damaged template, and deleted the sound original](bugs/move-built-on-lost-blocks.md)
 - [A move deleted a schedule's oldest snapshot early](bugs/move-made-schedules-due.md)
 - [The move of a clone aborted the leader every 16 minutes](bugs/moved-clone-aborted-the-leader.md)
@@ -538,6 +539,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A revoked tenant that had said goodbye went on wiping its volume (P56)](bugs/revoked-after-goodbye.md)
 - [The Proxmox plugin believed a revoked API server (P56, P96)](bugs/revoked-api-server.md)
 - [A revoked operator still wrote to etcd (P56)](bugs/revoked-operator-keeps-etcd.md)
+- [The conversion of old data filled a cell whose restore was unfinished](bugs/rewrites-fill-a-restored-cell.md)
 - [After a wrong store, the right one was refused (M9)](bugs/right-store-refused.md)
 - [One node's key could delete every piece, or stop the cell until a restore (S2)](bugs/rogue-node.md)
 - [A gateway that slept through a rollback served the old volume (W3)](bugs/rollback-and-old-owner.md)
@@ -566,6 +568,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A small cell that had lost its store and a node gave errors for every volume](bugs/small-cell-without-its-store.md)
 - [A node that could move no block counted as a good copy](bugs/small-packets-vouched-for-a-node.md)
 - [Writes hung on a cell that was 16% full of small pieces (H7)](bugs/small-pieces.md)
+- [Overwrites stop after a large node has been replaced by small ones](bugs/small-replacements-stop-overwrites.md)
 - [Small untruths of the API (P80)](bugs/small-untruths-of-the-api.md)
 - [A snapshot that was under way stopped writes on credit](bugs/snapshot-blocks-credit.md)
 - [A snapshot made a nearly full cell refuse every overwrite (H9)](bugs/snapshot-freezes-garbage.md)

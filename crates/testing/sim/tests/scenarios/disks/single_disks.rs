@@ -313,6 +313,17 @@ fn writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left
 }
 
 #[test]
+#[should_panic(expected = "the overwrite was refused")]
+fn an_overwrite_waits_for_as_long_as_the_paths_of_most_spindles_are_away() {
+    let (cluster, volume) = cluster_with_spindles(5, 1, 256);
+    let (client, path) = (crate::plain_client(&cluster, 0, &volume.name), first_spindle(&cluster, 0));
+    let _hidden = Vec::from_iter((0..3).map(|node| cluster.disks[node].cover(&path)));
+    cluster.world.run_for(8 * SECOND);
+    let answer = cluster.world.try_block_on(100 * SECOND, client.write(0, weir_sim::noise(1 << 20)));
+    assert!(answer.is_none_or(|it| it.is_ok()), "the overwrite was refused");
+}
+
+#[test]
 fn a_disk_that_was_added_or_is_plugged_in_late_is_found_after_a_restart() {
     let (cluster, volume) = filled(1);
     cluster.add_disk(0, "slow/added", 200 * MIB).unwrap();
