@@ -12,4 +12,4 @@
 
 **What it cost.** The driver cannot upload through a gateway of 0.4.0.
 
-**The test.** `test_an_upload_whose_connection_has_broken_leaves_the_volume_unused` in `drivers/cinder/tests/test_driver.py`. The tester's script left a snapshot `snapshot-1`, which the driver [no longer deletes](drivers-delete-others-snapshots.md), so a copy was run that names it as Cinder does. That fails with 0.4.0, and passes now.
+**The test.** `test_an_upload_whose_connection_has_broken_leaves_the_volume_unused` in `drivers/cinder/tests/test_driver.py`.

@@ -46,16 +46,6 @@ class DriverTest(DriverCase):
         facts = [(it["size_bytes"], it["tenant"], it["copies"], it["caps"]["ops_per_second"]) for it in shown]
         self.assertEqual(facts, [(2 * GIB, "acme", 2, 500), (3 * GIB, "other", 3, None)])
 
-    def test_a_volume_is_not_deleted_with_an_operators_snapshot(self) -> None:
-        volume = self.create()
-        self.snapshot(volume)
-        weir("snapshot", "create", f"{volume.name}@snapshot-for-the-audit")
-        self.assertRaises(VolumeIsBusy, self.driver.delete_volume, volume)
-        self.assertEqual(weir("volume", "show", volume.name)["snapshots"], 2)
-        weir("snapshot", "delete", "--yes", f"{volume.name}@snapshot-for-the-audit")
-        self.driver.delete_volume(volume)
-        self.assertNotIn(volume.name, [it["name"] for it in weir("volume", "list")])
-
     def test_a_volume_that_has_grown_keeps_its_size_when_it_is_reverted(self) -> None:
         volume = self.create()
         snapshot = self.snapshot(volume)

@@ -52,11 +52,11 @@ def deliver(requests: list[Send]) -> None:
 
 class RaceTest(DriverCase):
     def given_up(self, part: str, call: Callable[[], object]) -> list[Send]:
-        """Fails the call at the request that has this part in its method and target, and returns that unsent."""
+        """Fails the call at the request that has this part in its target, and returns that unsent."""
         held = []
 
-        def handle(method: str, target: str, send: Send) -> Json:
-            if part not in f"{method} {target}":
+        def handle(_method: str, target: str, send: Send) -> Json:
+            if part not in target:
                 return send()
             held.append(send)
             raise WeirError("no server has answered", "no_answer")
@@ -82,16 +82,14 @@ class RaceTest(DriverCase):
         self.assertTrue(can(export, "write 0 4k"))
 
     def test_a_revert_and_a_deletion_that_were_given_up_leave_later_writes(self) -> None:
-        # A snapshot would refuse a deletion by itself.
-        volume, bare = self.create(), self.create()
+        volume = self.create()
         snapshot = self.snapshot(volume)
         late = self.given_up("/rollback", lambda: self.driver.revert_to_snapshot(None, volume, snapshot))
-        late += self.given_up(f"DELETE /v1/volumes/{bare.name}?", lambda: self.driver.delete_volume(bare))
-        for it in (volume, bare):
-            self.assertTrue(can(self.attach(it, "h1"), "write -P 1 0 4k"))
-            self.detach(it, "h1")
+        late += self.given_up("with_snapshots", lambda: self.driver.delete_volume(volume))
+        self.assertTrue(can(self.attach(volume, "h1"), "write -P 1 0 4k"))
+        self.detach(volume, "h1")
         deliver(late)
-        self.assertTrue(can(volume.name, "read -P 1 0 4k") and can(bare.name, "read -P 1 0 4k"))
+        self.assertTrue(can(volume.name, "read -P 1 0 4k"))
 
     def test_late_requests_leave_later_settings_and_snapshots(self) -> None:
         volume = self.create()

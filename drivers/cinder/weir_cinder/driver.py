@@ -46,7 +46,7 @@ def _translated(busy: Exception | None = None) -> Iterator[None]:
     try:
         yield
     except WeirError as error:
-        if busy and error.code in ("volume_in_use", "volume_has_snapshots"):
+        if busy and error.code == "volume_in_use":
             # Cinder logs only that it is busy.
             LOG.warning("%s", error)
             raise busy from error

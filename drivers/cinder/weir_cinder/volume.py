@@ -3,11 +3,10 @@
 The guards make Weir refuse a request whose reasons no longer hold, even if it is repeated with a newer tag.
 """
 
-import re
 from collections.abc import Callable
 from typing import TypeVar
 
-from .api import Api, Json, WeirError, unless
+from .api import Api, Json, WeirError
 
 T = TypeVar("T")
 
@@ -18,11 +17,6 @@ MAX_LOOKS = 64
 OUTDATED = ("attachments_changed", "attachment_conflict", "already_attached", "volume_changed", "overtaken")
 # No host has this key, since it is longer than any plain name.
 NOBODY = "nobody-" + "0" * 64
-CINDERS_SNAPSHOT = re.compile(r".*@snapshot-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
-
-
-def _is_own(snapshot: Json) -> bool:
-    return bool(snapshot.get("passing") or CINDERS_SNAPSHOT.fullmatch(snapshot["name"]))
 
 
 def call_off_creation(api: Api, name: str) -> None:
@@ -91,18 +85,7 @@ class Volume:
         self.seen = self._once_unused("POST", "rollback", body=body, query=self._unchanged())
 
     def delete(self) -> None:
-        """Takes along the snapshots that Cinder has forgotten. If there is anybody else's, nothing is deleted."""
-        # Weir says this only of a volume that is unused.
-        with unless("volume_has_snapshots"):
-            self._once_unused("DELETE", query=self._unchanged())
-            return
-        snapshots = self._api.call("GET", "snapshots", query={"volume": self.name, "limit": 1000})["items"]
-        if others := [it["name"] for it in snapshots if not _is_own(it)]:
-            message = f"'{others[0]}' is not Cinder's, and must be deleted in Weir before its volume"
-            raise WeirError(message, "volume_has_snapshots")
-        for snapshot in snapshots:
-            self._once_unused("DELETE", "snapshots", snapshot["name"].partition("@")[2], query={"id": snapshot["id"]})
-        self._once_unused("DELETE", query=self._unchanged())
+        self._once_unused("DELETE", query=self._unchanged() | {"with_snapshots": "true"})
 
     def delete_snapshot(self, snapshot: str) -> None:
         found = self._api.call("GET", "volumes", self.name, "snapshots", snapshot)

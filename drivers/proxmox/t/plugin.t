@@ -167,25 +167,6 @@ subtest 'disks are allocated, listed, grown and freed' => sub {
     ok($active && $free > 0 && $total == $free + $used);
 };
 
-subtest "a disk is not deleted with a snapshot that is not Proxmox's" => sub {
-    my ($disk, $weir) = (allocate(150), PVE::Storage::Custom::Weir::Api->new($api, $credentials));
-    my $snapshots = sub { map { $_->{name} =~ /\@(.*)/ } $weir->call(GET => "snapshots?volume=lab.$disk")->{items}->@* };
-    my $free = sub { $plugin->free_image('weir', $scfg, $disk) };
-    $plugin->volume_snapshot($scfg, 'weir', $disk, 'own');
-    $weir->call(PUT => "volumes/lab.$disk/snapshots/audit");
-    like(refusal($free), qr/audit' is not Proxmox's/);
-    is_deeply([$snapshots->()], [qw(audit pve-own)]);
-    $weir->call(DELETE => "volumes/lab.$disk/snapshots/audit");
-
-    $weir->call(PUT => "volumes/lab.$disk/schedules/pve-daily", { every_seconds => 86400, keep => 1 });
-    sleep(1) until grep { /^pve-daily/ } $snapshots->();
-    like(refusal($free), qr/pve-daily.* is not Proxmox's/);
-    $weir->call(DELETE => "volumes/lab.$disk/schedules/pve-daily");
-    $weir->call(DELETE => "volumes/lab.$disk/snapshots/$_") for grep { /^pve-daily/ } $snapshots->();
-    $free->();
-    is_deeply(disks(150), []);
-};
-
 subtest 'snapshots and templates are cloned, and a disk is rolled back' => sub {
     my $disk = allocate(200);
     ok(works(activate($disk, 'pve1'), 'write -P 1 0 64k'));
@@ -331,19 +312,15 @@ subtest 'a request that arrives late harms nothing that was made since' => sub {
     $late->();
     is(scalar($plugin->volume_size_info($scfg, 'weir', $disk)), 64 * MIB, 'a growth');
 
-    # A snapshot would refuse a deletion by itself.
-    my $bare = allocate(500);
     my @late = (
         late_copies_of(sub { $plugin->volume_snapshot_rollback($scfg, 'weir', $disk, 'nightly') }, qr/rollback/),
         late_copies_of(sub { $plugin->create_base('weir', $scfg, $disk) }, qr/rename/),
-        late_copies_of(sub { $plugin->free_image('weir', $scfg, $bare) }, qr{^DELETE volumes/[^/]+\z}),
+        late_copies_of(sub { $plugin->free_image('weir', $scfg, $disk) }, qr/with_snapshots/),
     );
-    for ($disk, $bare) {
-        ok(works(activate($_, 'pve1'), 'write -P 5 0 4k'));
-        deactivate($_, 'pve1');
-    }
+    ok(works(activate($disk, 'pve1'), 'write -P 5 0 4k'));
+    deactivate($disk, 'pve1');
     $_->() for @late;
-    ok(works("lab.$_", 'read -P 5 0 4k'), 'a rollback, a rename and a deletion') for $disk, $bare;
+    ok(works("lab.$disk", 'read -P 5 0 4k'), 'a rollback, a rename and a deletion');
 };
 
 subtest 'a creation that was given up does not land after a deletion that found nothing' => sub {

@@ -112,8 +112,6 @@ pub struct SnapshotReport {
     /// An older snapshot gets one soon after version 11 has been switched on.
     pub identity: Added<11, SnapshotIdentity>,
     pub holds: Added<11, Holds>,
-    /// Whether a schedule has taken it.
-    pub is_scheduled: Added<12, bool>,
 }
 
 /// Deletes all of the snapshots or none. Those that have been deleted already are skipped. It is refused if one is held.

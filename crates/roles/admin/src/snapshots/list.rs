@@ -40,8 +40,6 @@ pub struct Snapshot {
     pub clones: u64,
     /// The owner of each hold, by its name.
     pub holds: BTreeMap<String, String>,
-    /// Whether a schedule has taken it. That is known from version 12 on.
-    pub scheduled: Option<bool>,
 }
 
 impl Snapshot {
@@ -70,7 +68,6 @@ impl Snapshot {
             frees_raw_bytes: report.frees_raw_bytes,
             is_being_measured: report.is_being_measured,
             clones: report.clones,
-            scheduled: report.is_scheduled.get().copied(),
         }
     }
 }

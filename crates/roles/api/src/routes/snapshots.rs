@@ -41,9 +41,6 @@ pub struct Snapshot {
     holds: BTreeMap<String, String>,
     /// Whether Weir has taken it only as a step of cloning its volume. Nobody needs it once that is over.
     passing: bool,
-    /// Whether a schedule has taken it. It is null until the upgrade to 0.5.0 is finished.
-    #[schema(required)]
-    scheduled: Option<bool>,
 }
 
 impl From<snapshots::Snapshot> for Snapshot {
@@ -61,7 +58,6 @@ impl From<snapshots::Snapshot> for Snapshot {
         } = it;
         Self {
             passing: is_passing(&name),
-            scheduled: it.scheduled,
             name,
             id: it.id.to_string(),
             export: it.export,

@@ -370,12 +370,7 @@ impl ControllerState {
     }
 
     pub fn find_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, AdminError> {
-        self.versions.find_snapshots(
-            &self.volumes,
-            names,
-            self.store_of_anchors(),
-            self.cell.cluster_version(),
-        )
+        self.versions.find_snapshots(&self.volumes, names, self.store_of_anchors())
     }
 
     pub fn are_all_measured(&self) -> bool {

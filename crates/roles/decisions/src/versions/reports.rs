@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use weir_commands::snapshots::{SnapshotReport, parse_snapshot_name, volume_name_of};
 use weir_commands::status::SnapshotsReport;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{StoreId, VolumeId};
 use weir_wire::AdminError;
@@ -30,12 +30,11 @@ impl Versions {
         volumes: &Volumes,
         names: &[String],
         anchored_in: Added<11, StoreId>,
-        version: ClusterVersion,
     ) -> Result<Vec<SnapshotReport>, AdminError> {
         // A report walks the snapshot's clones, so a name that is repeated must not get a new one.
         let find = |name: &String| parse_snapshot_name(name).and_then(|_| volumes.find_snapshot(name));
         let ids = names.iter().map(find).collect::<Result<_, _>>()?;
-        Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id, anchored_in, version)))
+        Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id, anchored_in)))
     }
 
     pub fn report_on_snapshot(
@@ -43,7 +42,6 @@ impl Versions {
         volumes: &Volumes,
         id: VolumeId,
         anchored_in: Added<11, StoreId>,
-        version: ClusterVersion,
     ) -> SnapshotReport {
         let (snapshot, freed) = (&volumes[id], self.freed_by_deleting(volumes, id));
         let volume_of = |id| volume_name_of(&volumes[id].record.info.name);
@@ -58,7 +56,6 @@ impl Versions {
             is_being_measured: freed.is_being_measured,
             identity: snapshot.record.identity,
             holds: snapshot.record.holds.clone(),
-            is_scheduled: Added::if_switched_on(version, snapshot.record.scheduled_by.get().is_some()),
             anchored_in,
             clones: self.tree.children(id).filter(|&child| volume_of(child) != volume_of(id)).count() as u64,
         }

@@ -95,11 +95,13 @@ pub fn list_volumes(commands: &Commands, to: Responder<ListVolumes>) {
 /// Each volume's snapshots are in the order of their age.
 pub fn list_snapshots(commands: &Commands, call: ListSnapshots, to: Responder<ListSnapshots>) {
     let named = BTreeSet::from_iter(call.volumes.iter().cloned());
-    let report =
-        move |state: &ControllerState, _: &Scope, VolumeRecord { info, is_listed, .. }: &VolumeRecord| {
-            let is_wanted = || named.is_empty() || named.contains(volume_name_of(&info.name));
-            (*is_listed && info.is_snapshot && is_wanted()).then(|| state.report_on_snapshot(info.id))
-        };
+    let report = move |state: &ControllerState,
+                       _: &Scope,
+                       VolumeRecord { info, is_listed, .. }: &VolumeRecord| {
+        let is_wanted = || named.is_empty() || named.contains(volume_name_of(&info.name));
+        (*is_listed && info.is_snapshot && is_wanted())
+            .then(|| state.versions().report_on_snapshot(state.volumes(), info.id, state.store_of_anchors()))
+    };
     list_each(commands, to, report, move |state, mut snapshots| {
         snapshots.sort_by_cached_key(|it| volume_name_of(&it.info.name).to_owned());
         state.volumes().find_volumes(&call.volumes).map(|_| snapshots)

@@ -18,16 +18,7 @@ impl ControllerState {
 
     pub fn list_snapshot_page(&self, window: &Window, prefix: &str) -> Vec<SnapshotReport> {
         let ids = self.volumes.snapshots_in(window, prefix).into_iter();
-        ids.map(|id| self.report_on_snapshot(id)).collect()
-    }
-
-    pub fn report_on_snapshot(&self, id: VolumeId) -> SnapshotReport {
-        self.versions.report_on_snapshot(
-            &self.volumes,
-            id,
-            self.store_of_anchors(),
-            self.cell.cluster_version(),
-        )
+        ids.map(|id| self.versions.report_on_snapshot(&self.volumes, id, self.store_of_anchors())).collect()
     }
 
     pub fn provisioned(&self) -> Provisioned {

@@ -24,8 +24,6 @@ use constant {
 };
 
 my $NAME = qr/[A-Za-z0-9][A-Za-z0-9._-]*/;
-# These are the names that `snapshot_of` makes of those which Proxmox allows.
-my $OWN_SNAPSHOT = qr/pve-[A-Za-z_][A-Za-z0-9_-]*/;
 
 sub api(@) { return min(PVE::Storage::APIVER(), NEWEST_API) }
 
@@ -137,7 +135,7 @@ my sub create($scfg, $volname, %new) {
 my sub rename_to($scfg, $volname, $new) {
     my $volume = get($scfg, $volname);
     my $to = { name => name_of($scfg, $new), lasting_id => $volume->{lasting_id} };
-    attachments($scfg)->change_detached($volume, sub { $volume->change(POST => '/rename', $to) });
+    attachments($scfg)->change_detached($volume, POST => '/rename', $to);
     return $new;
 }
 
@@ -212,7 +210,7 @@ sub rename_volume($class, $scfg, $storeid, $volname, $vmid, $new = undef, @) {
 
 sub free_image($class, $storeid, $scfg, $volname, @) {
     my $volume = VOLUME->find_for_good(client($scfg), name_of($scfg, $volname)) // return undef;
-    attachments($scfg)->change_detached($volume, sub { $volume->remove($OWN_SNAPSHOT) });
+    attachments($scfg)->change_detached($volume, DELETE => '?with_snapshots=true');
     return undef;
 }
 
@@ -260,7 +258,7 @@ sub volume_snapshot_rollback($class, $scfg, $storeid, $volname, $snapname, @) {
     $_->() for values((delete($passed{ rollback_of($volname, $snapname) }) // {})->%*);
     my $volume = get($scfg, $volname);
     my $to = { snapshot => snapshot_of($snapname), volume_id => $volume->{id} };
-    attachments($scfg)->change_detached($volume, sub { $volume->change(POST => '/rollback', $to) });
+    attachments($scfg)->change_detached($volume, POST => '/rollback', $to);
     return undef;
 }
 

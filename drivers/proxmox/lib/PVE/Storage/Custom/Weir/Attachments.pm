@@ -154,8 +154,8 @@ sub prepare_rollback($self, $volume, $snapshot) {
     $volume->check_rollback($snapshot, $self->{node});
 }
 
-# Ends all attachments, and then makes a change that needs that, which is a step for `settle`. It fails if any node uses the volume.
-sub change_detached($self, $volume, $change) {
+# Ends all attachments, and then makes a change that needs that. It fails if any node uses the volume.
+sub change_detached($self, $volume, @change) {
     my $turn = PVE::Storage::Custom::Weir::Host::take_turn($volume->{name});
     PVE::Storage::Custom::Weir::Host::drop_claim($volume->{name});
     $volume->settle(sub {
@@ -167,7 +167,7 @@ sub change_detached($self, $volume, $change) {
             return undef;
         }
         PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, undef);
-        return $change->();
+        return $volume->change(@change);
     });
 }
 

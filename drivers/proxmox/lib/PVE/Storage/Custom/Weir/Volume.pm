@@ -82,28 +82,10 @@ sub find_snapshot($class, $api, $volume, $name) {
     return $api->call(GET => "volumes/$volume/snapshots/$name", undef, unless => [qw(no_such_volume no_such_snapshot)]);
 }
 
-my sub delete_found($self, $snapshot) {
-    my ($name) = $snapshot->{name} =~ /\@([\w.-]+)\z/a or die "Weir has named an unusable snapshot\n";
-    once_unused($self, DELETE => "/snapshots/$name?id=" . untainted($snapshot->{id}), undef);
-}
-
 sub delete_snapshot($self, $name) {
     $self->settle(sub { $self->call_off_requests() });
     my $snapshot = $self->find_snapshot($self->@{qw(api name)}, $name) or return;
-    delete_found($self, $snapshot);
-}
-
-# Works like `change`. It takes along the snapshots whose own names match `$ours`. If there is anybody else's, nothing is deleted.
-sub remove($self, $ours) {
-    my $outcome = eval { $self->change(DELETE => '') };
-    return $outcome if !$@;
-    # Weir says this only of a volume that is unused.
-    die $@ if $@ !~ /\(volume_has_snapshots\)$/;
-    my @snapshots = $self->{api}->call(GET => "snapshots?volume=$self->{name}&limit=1000")->{items}->@*;
-    die "'$_->{name}' is not Proxmox's, and must be deleted in Weir before its disk\n"
-        for grep { !$_->{passing} && ($_->{scheduled} || $_->{name} !~ /\@$ours\z/) } @snapshots;
-    delete_found($self, $_) for @snapshots;
-    return undef;
+    once_unused($self, DELETE => "/snapshots/$name?id=" . untainted($snapshot->{id}), undef);
 }
 
 1;
