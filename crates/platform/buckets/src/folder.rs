@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use weir_host::bucket::{Bucket, BucketError, Object, Part, Pending};
 
-use crate::Running;
+use crate::running::Running;
 
 const THREADS_PER_FOLDER: usize = 32;
 /// A file that is being written has this and a number after its name.

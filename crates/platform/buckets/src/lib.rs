@@ -3,6 +3,7 @@
 //! It may touch the network and files, on threads of its own, and sees no key but S3's.
 
 mod folder;
+mod running;
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -21,10 +22,10 @@ use object_store::{
     RetryError, StaticCredentialProvider,
 };
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::task::JoinHandle;
 use weir_host::bucket::{AccessKey, Address, Bucket, BucketError, Object, OpenBucket, Part, Pending};
 
 use crate::folder::Folders;
+use crate::running::Running;
 
 const THREADS: usize = 2;
 /// Folders that hang keep their threads, and must leave some for the others.
@@ -133,21 +134,6 @@ struct Store {
     store: Arc<dyn ObjectStore>,
     is_s3: bool,
     threads: Handle,
-}
-
-/// A request that nobody waits for is not repeated.
-struct Running<T>(JoinHandle<T>);
-
-impl<T> Running<T> {
-    async fn end(mut self) -> Result<T, BucketError> {
-        (&mut self.0).await.map_err(|why| BucketError::Unavailable(why.to_string()))
-    }
-}
-
-impl<T> Drop for Running<T> {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
 }
 
 impl Store {

@@ -7,7 +7,7 @@ use weir_core::compat::Gate;
 use weir_core::{VolumeId, is_plain_name};
 use weir_wire::{AdminError, refusal};
 
-use crate::holds::SnapshotIdentity;
+use crate::identities::SnapshotIdentity;
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_REMOTE_BYTES: usize = 64 << 10;

@@ -1,4 +1,4 @@
-//! A snapshot's identity, and the holds that keep it from being deleted.
+//! The holds that keep a snapshot from being deleted.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,16 +16,6 @@ pub const BACKUP_HOLD: &str = "(backup)";
 pub const MIRROR_HOLD: &str = "(mirror)";
 /// Each owner has this many to itself, so a tenant cannot keep an operator from placing one.
 const MAX_HOLDS_PER_OWNER: usize = 8;
-
-/// Names are used again, and every cluster counts its [`VolumeId`]s from zero. This is random, so it means one content anywhere.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SnapshotIdentity(pub [u8; 16]);
-
-impl fmt::Display for SnapshotIdentity {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{:032x}", u128::from_be_bytes(self.0))
-    }
-}
 
 /// Who has placed a hold. Only that owner or an operator can release it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ pub mod directory;
 pub mod guarded;
 pub mod health_report;
 pub mod holds;
+pub mod identities;
 pub mod mirrors;
 pub mod moves;
 pub mod names;

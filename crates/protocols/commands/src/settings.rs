@@ -1,11 +1,10 @@
-//! What a volume passes on to its copies, and what it is known by wherever it lives.
+//! What a volume passes on to its copies.
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
-use weir_core::{CellId, FlashClass, Policy, VolumeId};
+use weir_core::{CellId, FlashClass, Policy};
 use weir_wire::types::VolumeInfo;
 
-use crate::holds::SnapshotIdentity;
 use crate::volumes::CreateVolumes;
 
 /// A volume that is restored, mirrored or moved is created with these.
@@ -64,23 +63,4 @@ impl Settings {
             filled_by: Added::default(),
         }
     }
-}
-
-/// A volume has this from its creation on, whatever it is called, and however often it is rolled back or moved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct VolumeIdentity(VolumeId);
-
-impl VolumeIdentity {
-    /// It is the lasting identifier that the volume had in its first cell.
-    pub fn new(lasting_id: VolumeId, former_ids: &Added<11, Vec<VolumeId>>) -> Self {
-        Self(former_ids.get().and_then(|all| all.last().copied()).unwrap_or(lasting_id))
-    }
-}
-
-/// The snapshot that a clone has been made of, and that one's volume.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CloneSource {
-    pub volume: VolumeIdentity,
-    pub snapshot: SnapshotIdentity,
 }

@@ -13,7 +13,8 @@ use weir_wire::types::writers::export_name_of;
 use weir_wire::{AdminError, refusal};
 
 use crate::checks::{MAX_NAME_BYTES, MAX_NAMES_PER_CALL, check_names, check_tenant};
-use crate::holds::{Holds, SnapshotIdentity};
+use crate::holds::Holds;
+use crate::identities::SnapshotIdentity;
 use crate::seen::Seen;
 
 /// Splits `VOLUME@NAME`.

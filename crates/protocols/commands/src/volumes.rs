@@ -9,8 +9,8 @@ use weir_wire::types::usage::{Caps, Usage};
 use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, export_name_of};
 
 use crate::checks::{check_names, check_size, check_tenant};
+use crate::identities::{CloneSource, VolumeIdentity};
 use crate::seen::Seen;
-use crate::settings::{CloneSource, VolumeIdentity};
 
 /// Creates all of the named volumes, or none of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
 
 use super::{Backup, Place, ShipmentId, Target};
-use crate::holds::SnapshotIdentity;
+use crate::identities::SnapshotIdentity;
 
 const MAX_URL_BYTES: usize = 2048;
 const PIN: &str = ".pin-";

@@ -14,7 +14,7 @@ use weir_wire::{AdminError, refusal};
 
 use self::hydration::{Contents, Foreign, HydrationWork};
 use crate::copies::{CopyWork, Remote};
-use crate::holds::SnapshotIdentity;
+use crate::identities::SnapshotIdentity;
 use crate::mirrors::{DescribeForMirror, Description, Letter, Reply};
 use crate::schedules::Plan;
 use crate::settings::Settings;

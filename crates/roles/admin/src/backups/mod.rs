@@ -11,7 +11,8 @@ pub use imports::Import;
 pub use schedules::{BackupSchedule, NewBackupSchedule};
 use serde::Serialize;
 pub use shipments::{Shipment, State};
-use weir_commands::settings::{Settings, VolumeIdentity};
+use weir_commands::identities::VolumeIdentity;
+use weir_commands::settings::Settings;
 use weir_commands::shipments::hydration::PinBackup;
 use weir_commands::shipments::{
     self as calls, CountsOnBackup, Finding, Inquire, Order, Selection, ShipmentId, StartBackups,

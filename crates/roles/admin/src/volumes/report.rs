@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use weir_commands::admin::ListClients;
+use weir_commands::identities::{CloneSource, VolumeIdentity};
 use weir_commands::pages::{ListVolumePage, Window};
-use weir_commands::settings::{CloneSource, VolumeIdentity};
 use weir_commands::volumes::{ClosedFor, Compression, VolumeReport};
 use weir_core::compat::Gate;
 use weir_core::{CellId, Policy, VolumeId};

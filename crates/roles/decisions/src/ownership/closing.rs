@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_commands::settings::CloneSource;
+use weir_commands::identities::CloneSource;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::types::writers::{AttachmentId, OpenClient};

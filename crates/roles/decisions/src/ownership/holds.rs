@@ -1,6 +1,7 @@
 //! Keeps held snapshots from being deleted, and stores their identities. `journal/shipping.md` has the design.
 
-use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner, Holds, SnapshotIdentity, check_hold_name};
+use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner, Holds, check_hold_name};
+use weir_commands::identities::SnapshotIdentity;
 use weir_commands::snapshots::is_passing;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};

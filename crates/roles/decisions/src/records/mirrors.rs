@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_commands::copies::Remote;
-use weir_commands::holds::SnapshotIdentity;
+use weir_commands::identities::SnapshotIdentity;
 use weir_commands::mirrors::{Founding, Part, Ticket};
 use weir_commands::shipments::ShipmentId;
 use weir_core::compat::Gate;

@@ -44,8 +44,8 @@ pub use shipments::{
 pub use uses::{HeldNamesRecord, SingleUseRecord, Use, UseId, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};
 use weir_commands::directory::Unsettled;
-use weir_commands::holds::{Holds, SnapshotIdentity};
-use weir_commands::settings::{CloneSource, VolumeIdentity};
+use weir_commands::holds::Holds;
+use weir_commands::identities::{CloneSource, SnapshotIdentity, VolumeIdentity};
 use weir_commands::snapshots::volume_name_of;
 use weir_commands::tenants::Quotas;
 use weir_core::compat::{

@@ -1,7 +1,7 @@
 //! The steps of snapshots, clones and policies that delete extents, commit checkpoints or queue rewrites.
 
 use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner};
-use weir_commands::settings::CloneSource;
+use weir_commands::identities::CloneSource;
 use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget, volume_name_of};
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::ChangePolicy;

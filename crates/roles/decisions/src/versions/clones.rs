@@ -1,6 +1,6 @@
 //! Heads that start from a snapshot: clones and rollbacks. Neither copies any data, or needs a gateway.
 
-use weir_commands::settings::CloneSource;
+use weir_commands::identities::CloneSource;
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::types::VolumeInfo;

@@ -2,7 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use weir_commands::holds::SnapshotIdentity;
+use weir_commands::identities::SnapshotIdentity;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_commands::holds::SnapshotIdentity;
+use weir_commands::identities::SnapshotIdentity;
 use weir_commands::shipments::{Place, Setback};
 use weir_wire::refusal;
 

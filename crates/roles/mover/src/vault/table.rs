@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir_commands::holds::SnapshotIdentity;
+use weir_commands::identities::SnapshotIdentity;
 use weir_commands::shipments::Place;
 
 use super::path_of_pack;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
-use weir_commands::holds::SnapshotIdentity;
+use weir_commands::identities::SnapshotIdentity;
 use weir_commands::shipments::hydration::pin_of;
 use weir_commands::shipments::{Backup, BackupKey, Place, Selection, ShipmentId};
 use weir_core::Policy;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_commands::copies::Original;
-use weir_commands::holds::SnapshotIdentity;
+use weir_commands::identities::SnapshotIdentity;
 use weir_commands::settings::Settings;
 use weir_commands::shipments::ShipmentId;
 use weir_commands::volumes::ClosedFor;
