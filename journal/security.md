@@ -99,7 +99,7 @@ This is the detail behind [the manual's page](../docs/guide/security.md), as it 
 | Unfinished handshakes | 4,096 for NBD and NVMe together, and 4,096 for calls; 60 s and 10 s each; 16 KiB of TLS | The address with the most loses its oldest |
 | TLS handshakes answered | 2,000 a second | They wait their turn |
 | NBD connections | 16,384; 1,024 for each tenant. Each dirty bitmap that one selects, up to four, counts as another | Refused, with the reason |
-| NVMe controllers | Each counts as an NBD connection, and its 4 queues share that one's room, which is doubled for reads while writes have waited for over 25 s. Each queue may also hold 255 commands of up to 64 KiB while it waits for data that it has asked for | The host is told to try again |
+| NVMe controllers | Each counts as an NBD connection, and its 4 queues share that one's room, which is doubled for reads while writes have waited for over 25 s. Each queue may also hold 255 commands while it waits for data that it has asked for. Their data [shares the bound](bugs/nvme-backlogs-swell-the-gateway.md) on what is read from closed sockets | The host is told to try again |
 | NBD requests, from before their data is read until their reply has left | 64 MiB for each connection; 128 MiB for each tenant; 256 MiB in all | The connection is not read. It may always have 64 KiB, and a tenant with under 4 MiB in a cell goes on there until the total is 512 MiB and that cell has 32 MiB |
 | What a request counts as | A read or a write its length, a zeroing up to 1 MiB, block status 32 KiB for each context, and any request at least 16 KiB | |
 | Requests that other gateways have forwarded | 256 MiB for each volume; 512 MiB in all | They are turned away, and sent again. A volume may always have 64 KiB, and one with under 4 MiB goes on until the total is 768 MiB. A cell may always have 32 MiB |

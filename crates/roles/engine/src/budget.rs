@@ -41,7 +41,7 @@ pub const MAX_SPANS: usize = 4096;
 const MAX_FORWARDED_BYTES_PER_VOLUME: u64 = 256 << 20;
 const MAX_FORWARDED_BYTES: u64 = 512 << 20;
 const MAX_FORWARDED_BYTES_WITH_LIGHT_USERS: u64 = 768 << 20;
-/// No more is read from closed sockets once this much is held, for one principal and in all.
+/// No more is read ahead of its room once this much is held, for one principal and in all.
 const MAX_READ_AHEAD_BYTES_PER_PRINCIPAL: u64 = 32 << 20;
 const MAX_READ_AHEAD_BYTES: u64 = 256 << 20;
 
@@ -107,7 +107,8 @@ impl Budget {
 #[derive(Default)]
 pub struct SharedBudget {
     bytes: AtomicU64,
-    /// What has been read from closed sockets. It is counted apart, since those requests need room to be carried out.
+    /// What has been read from closed sockets, or to get at what lies behind it. It is counted apart, since those requests
+    /// need room to be carried out.
     read_ahead_bytes: AtomicU64,
     bytes_by_cell: Mutex<BTreeMap<CellId, Arc<AtomicU64>>>,
     pub eased: SharedSignal,
@@ -240,6 +241,26 @@ impl InboxRoom {
 
     pub fn read_ahead_bytes(&self) -> u64 {
         self.read_ahead_bytes.load(SeqCst)
+    }
+
+    /// Counts the data of one request that has been read before it had room, unless too much has been read ahead.
+    pub fn count_early_data(&self, bytes: u64) -> Option<EarlyData> {
+        self.may_read_ahead().then(|| {
+            self.budgets.iter().for_each(|budget| _ = budget.read_ahead_bytes.fetch_add(bytes, SeqCst));
+            EarlyData { budgets: self.budgets.clone(), bytes }
+        })
+    }
+}
+
+/// One request's part of what has been read ahead. It is given back when this is dropped.
+pub struct EarlyData {
+    budgets: [Arc<SharedBudget>; 2],
+    bytes: u64,
+}
+
+impl Drop for EarlyData {
+    fn drop(&mut self) {
+        self.budgets.iter().for_each(|budget| _ = budget.read_ahead_bytes.fetch_sub(self.bytes, SeqCst));
     }
 }
 

@@ -1,10 +1,9 @@
 //! Reads an I/O queue's commands, and gives them to its session in batches.
 //!
 //! While a command lacks room the connection is not read, unless data has been asked for. That data has room, and may lie
-//! behind more commands. Those then wait in a backlog, which the size of the queue bounds. A queue that stays
+//! behind more commands. Those then wait in a backlog, whose data counts as read ahead. A queue that stays
 //! [behind](Arrears) for so long that its commands might time out is read to its end, and they are all sent back.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::pin::pin;
@@ -22,7 +21,7 @@ use weir_wire::forward::{Operation, Payment};
 
 use super::arrears::Arrears;
 use super::ledger::{Effect, Owed};
-use super::queue::{self, IoQueue, Unread};
+use super::queue::{self, Backlog, IoQueue, Unread};
 use super::tickets;
 use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket};
 use crate::route::Client;
@@ -83,7 +82,7 @@ struct Reader<'a> {
     queue: &'a Rc<IoQueue>,
     as_queue: Rc<dyn Queue>,
     intake: Intake<'a>,
-    backlog: VecDeque<Io>,
+    backlog: Backlog,
     /// The reader does not pause while there are any, since their room must be given back before the session can move.
     transfers: Transfers<Reservation>,
     /// The room for the first command of the backlog.
@@ -175,16 +174,40 @@ impl Reader<'_> {
                 other => return Err(Violation::OutOfSequence(other).into()),
             };
             match room {
-                Some(_) => self.backlog.push_front(io),
-                None => self.backlog.push_back(io),
+                Some(_) => self.backlog.push_front((io, None)),
+                None if self.backlog.is_empty() || io.data.is_empty() => self.backlog.push_back((io, None)),
+                None => self.keep_early_data(io)?,
             }
             self.reserved = room;
         }
     }
 
+    /// Adds a command with data to those that wait. If too much has been read ahead, it is sent back. A host without multipath
+    /// would use up its retries at once, so that is disconnected instead.
+    #[cold]
+    fn keep_early_data(&mut self, mut io: Io) -> Result<(), Halt> {
+        let peer = &self.queue.session.peer;
+        match peer.admission.inbox_room.count_early_data(io.data.len() as u64) {
+            Some(counted) => {
+                // A part of the inbox's buffer would keep all of it.
+                io.data = Bytes::copy_from_slice(&io.data);
+                self.backlog.push_back((io, Some(counted)));
+            }
+            None if self.queue.association.ledger.may_send_back() => self.give_up(self.owed(&io.command)),
+            None => {
+                tracing::warn!(
+                    client = peer.name(),
+                    "dropping an NVMe host whose waiting writes have no room"
+                );
+                return Err(Halt::Ended);
+            }
+        }
+        Ok(())
+    }
+
     /// Starts the commands that have room. Returns `None` if the connection may be read on.
     fn start_backlog(&mut self, batch: &Batch, size_bytes: u64) -> Result<Option<Lack>, Halt> {
-        while let Some(io) = self.backlog.pop_front() {
+        while let Some((io, counted)) = self.backlog.pop_front() {
             let held_back = match self.reserved.take() {
                 None if self.queue.session.peer.is_paused() => (io, Err(Halt::Paused)),
                 None if self.is_shedding() => {
@@ -199,7 +222,7 @@ impl Reader<'_> {
                     }
                 },
             };
-            self.backlog.push_front(held_back.0);
+            self.backlog.push_front((held_back.0, counted));
             return if self.transfers.count() > 0 { Ok(None) } else { held_back.1 };
         }
         Ok(None)
@@ -341,14 +364,19 @@ impl Reader<'_> {
     /// Holds the command at the front of the inbox. That needs no room, since its data is dropped as it comes.
     async fn skip_capsule(&mut self, command: &Command, bytes: usize) -> Result<(), Halt> {
         let owed = self.owed(command);
-        let ledger = &self.queue.association.ledger;
         self.intake.inbox.skip(bytes).await?;
         self.note_command();
-        ledger.hold(owed);
-        if !self.drops_write(command.work()) {
+        self.give_up(owed);
+        Ok(())
+    }
+
+    /// Has a command whose data has been dropped sent back, as soon as its repeat would be taken.
+    fn give_up(&self, command: Owed) {
+        let (ledger, work) = (&self.queue.association.ledger, command.work);
+        ledger.hold(command);
+        if !self.drops_write(work) {
             ledger.send_back_held();
         }
-        Ok(())
     }
 
     fn drops_write(&self, work: Work) -> bool {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::LocalBoxFuture;
+use weir_engine::budget::EarlyData;
 use weir_engine::volume::{IoError, Reply};
 use weir_host::Host;
 use weir_host::net::Detached;
@@ -28,9 +29,11 @@ pub struct IoQueue {
 
 pub struct Unread {
     pub bytes: BytesMut,
-    /// The commands that have been parsed, and wait for room.
-    pub backlog: VecDeque<Io>,
+    pub backlog: Backlog,
 }
+
+/// The commands that have been parsed, and wait for room. The data of those that came behind another is counted.
+pub type Backlog = VecDeque<(Io, Option<EarlyData>)>;
 
 /// Returns a queue that is on its way to its volume's thread. A new one has yet to be accepted, for a controller.
 pub fn join(
