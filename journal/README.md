@@ -237,6 +237,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
 - [`10M` meant ten months](bugs/capital-m-meant-months.md)
 - [Under a low cap, NVMe commands were sent back for ever](bugs/capped-commands-never-end.md)
+- [Capped disks stall other guests](bugs/capped-disks-stall-other-guests.md)
 - [A client that took the gateways in turn had a cap at each (P46)](bugs/caps-in-turn.md)
 - [A snapshot kept for ever the cap that it was taken under (P46)](bugs/caps-of-snapshots.md)
 - [A cell that was gone could not be replaced under a running gateway](bugs/cell-gone-for-good.md)
@@ -438,9 +439,11 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A tenant could tell another's name while its cell was down (S9)](bugs/names-of-other-tenants.md)
 - [An attachment in a new cell was refused for good](bugs/new-cell-refuses-hosts.md)
 - [A new policy disconnected a volume's only client](bugs/new-policy-disconnects.md)
+- [A gateway near its cap on files moves volumes to a thread where they hang](bugs/new-thread-lacks-files.md)
 - [Nine bad pages that held nothing cost a whole spindle](bugs/nine-bad-pages.md)
 - [No alert paged when all the controllers of one cell were down (R12)](bugs/no-page-for-a-dead-cell.md)
 - [A full cell had no room left for a checkpoint, or for a trim (P20)](bugs/no-room-for-a-checkpoint.md)
+- [An NVMe host's waiting writes swelled the gateway](bugs/nvme-backlogs-swell-the-gateway.md)
 - [Two NVMe hosts took turns unnoticed](bugs/nvme-hosts-take-turns.md)
 - [An active directory of an older release was called a standby](bugs/old-directory-called-a-standby.md)
 - [A directory with an old store, or with two (M4)](bugs/old-directory-store.md)
@@ -455,6 +458,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The old tenant's guest kept a volume that had changed hands](bugs/old-tenants-guest.md)
 - [A fuzzer of NVMe hosts read zeros or older bytes, through its own fault](bugs/older-bytes-under-nvme-fuzzing.md)
 - [An abandoned write landed if its client went back to an older connection (W2)](bugs/older-connection.md)
+- [One tenant takes every connection of a gateway](bugs/one-tenant-takes-every-connection.md)
 - [One token could be given to two volumes](bugs/one-token-on-two-volumes.md)
 - [Another volume's empty extents took reserved room](bugs/open-extents-take-reserved-room.md)
 - [A clone showed another tenant's names (P55)](bugs/origin-of-another-tenant.md)
@@ -561,11 +565,13 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One silent cell kept the others' volumes from being attached (P52, P80)](bugs/silent-cell-stops-attaching.md)
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
 - [On a slow link no shipment ends](bugs/slow-link-carries-nothing.md)
+- [One tenant's slow NVMe writes stop other guests](bugs/slow-nvme-writes-stop-other-guests.md)
 - [A scrub of a few dozen MiB had not ended after two minutes (H14)](bugs/slow-scrub.md)
 - [Slow shipments hold up the others](bugs/slow-shipments-hold-up-others.md)
 - [With a slow store, no attach was confirmed](bugs/slow-store-confirms-no-attach.md)
 - [A slow store held writes up where a dead one did not](bugs/slow-store-leaves-credit-unused.md)
 - [A small cell that had lost its store and a node gave errors for every volume](bugs/small-cell-without-its-store.md)
+- [A small node that joins takes the headroom for repair](bugs/small-node-takes-the-headroom.md)
 - [A node that could move no block counted as a good copy](bugs/small-packets-vouched-for-a-node.md)
 - [Writes hung on a cell that was 16% full of small pieces (H7)](bugs/small-pieces.md)
 - [Overwrites stop after a large node has been replaced by small ones](bugs/small-replacements-stop-overwrites.md)
@@ -590,6 +596,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One tenant filled the cell within its quota](bugs/tenant-fills-the-cell.md)
 - [A tenant's admin took the whole fast tier with one empty volume](bugs/tenant-takes-the-fast-tier.md)
 - [A gateway that could not start a thread panicked (G10)](bugs/thread-limit.md)
+- [Stripes are not narrowed if just as many domains are left as there are copies](bugs/three-domains-never-narrow.md)
 - [Tries of one change used up its quota](bugs/tries-use-up-a-quota.md)
 - [Trims of shared blocks stopped a full cell (H3)](bugs/trims-of-shared-blocks.md)
 - [After scattered trims, a takeover took up to 20 s (G5)](bugs/trims-slow-a-takeover.md)
@@ -628,6 +635,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
 - [Mirrors used up a cell's volume numbers](bugs/volume-numbers-run-out.md)
 - [A volume that gets no flash stays pending](bugs/volume-without-flash-stays-pending.md)
+- [Guests that wait stop the others of their gateway](bugs/waiting-guests-stop-all-others.md)
 - [Two imports that wait for room stop a whole mover](bugs/waiting-imports-stop-a-mover.md)
 - [One waiting write ended a Linux host's reads](bugs/waiting-write-ends-reads.md)
 - [What must wait for a controller](bugs/waits-in-an-outage.md)

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use weir_core::NodeId;
-use weir_placement::{Availability, Mode, Nodes, ProtectedScheme, Refusal, Request};
+use weir_placement::{Availability, Mode, NodeSpec, Nodes, ProtectedScheme, Refusal, Request, SpaceMap};
 
 use crate::model::{Cluster, any_scheme, any_shape, scheme, spec};
 
@@ -170,4 +170,18 @@ fn under_the_floor_a_stripe_replaces_copies_only_if_it_gives_back_all_that_it_ta
     };
     // Either has fewer raw bytes than the copies.
     assert_eq!([replace("3+1", 6), replace("4+1", 4)], [Err(Refusal::UnderFloor), Ok(())]);
+}
+
+/// The controller lowers the size of new pieces when a small node joins.
+#[test]
+#[should_panic(expected = "room is offered that the stored pieces cannot use")]
+fn spindles_keep_their_allowance_for_odd_room_while_large_pieces_are_stored() {
+    let (mut map, nodes) = (SpaceMap::new(LARGEST), [0, 1].map(NodeId));
+    for node in nodes {
+        map.set_node(node, NodeSpec { spindles: 48, ..spec(48 * 10 * LARGEST, node.0 as usize) });
+    }
+    map.add(nodes, LARGEST);
+    let before = map.free_bytes_on(nodes[0]);
+    map.set_largest_piece(1);
+    assert_eq!(map.free_bytes_on(nodes[0]), before, "room is offered that the stored pieces cannot use");
 }

@@ -5,6 +5,7 @@ mod invariants;
 mod linux_hosts;
 mod memory;
 pub mod neighbours;
+mod shared_room;
 mod stopping_gateways;
 mod threads;
 mod wide_volumes;

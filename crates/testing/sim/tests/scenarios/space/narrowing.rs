@@ -110,6 +110,16 @@ fn seven_nodes_keep_their_data_through_four_losses_in_turn() {
 }
 
 #[test]
+#[should_panic(expected = "the stripes stay without redundancy")]
+fn stripes_become_copies_if_just_as_many_domains_are_left_as_there_are_copies() {
+    let (cluster, volume) = striped(shape(5, 32), policy(3, "2+2"), 1024);
+    lose(&cluster, 0..2);
+    cluster.world.run_for(120 * SECOND);
+    cluster.attach(&volume, 0).verify(0..1024);
+    assert_eq!(with_pieces(&cluster, 4), 0, "the stripes stay without redundancy");
+}
+
+#[test]
 fn room_that_is_offered_while_stripes_become_copies_is_accepted_and_leaves_them_theirs() {
     for (sizes, blocks) in [([8; 7], 1500), ([12, 12, 12, 7, 7, 7, 7], 1300)] {
         let shape = Shape { capacities: Shape::of_mebibytes(&sizes).capacities, ..shape(7, 8) };

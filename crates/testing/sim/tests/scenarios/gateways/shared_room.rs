@@ -1,0 +1,205 @@
+//! Clients that take much of a gateway's room or connections, and what that leaves for the others.
+
+use std::cell::RefCell;
+use std::num::NonZeroU64;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{join_all, select_all};
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::{AttachMode, CapVolume};
+use weir_core::size::MIB;
+use weir_core::slot::BLOCK_BYTES;
+use weir_host::net::Stream;
+use weir_nbd::Client;
+use weir_nvme::Status;
+use weir_nvme::host::{Controller, HostError, Options};
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Lag, Shape, Volume};
+use weir_wire::types::usage::Caps;
+
+use super::neighbours::open_filled;
+use crate::allocator::held_bytes;
+use crate::writers::nvme::{attach, patient, unchecked};
+use crate::{MILLISECOND, SECOND, copies, plain_client};
+
+const KIB: usize = 1024;
+const DISK_BYTES: u32 = 32 << 20;
+const DISK_BLOCKS: u32 = DISK_BYTES / BLOCK_BYTES as u32;
+
+fn cluster() -> Cluster {
+    let shape = Shape { gateways: 1, throttle: false, rebuild_after: 600 * SECOND, ..Shape::roomy(7) };
+    let cluster = Cluster::new(1, shape);
+    cluster.world.adjust(|conditions| conditions.short_io_rate = 0.0);
+    cluster
+}
+
+fn volumes_of_one_tenant(cluster: &Cluster, count: usize) -> Vec<Rc<Volume>> {
+    let create = |nth| {
+        let volume = cluster.create_volume(&format!("v{nth}"), DISK_BLOCKS, copies(3), false);
+        let (name, tenant) = (volume.name.clone(), Some("acme".into()));
+        cluster.ask(&SetTenant { name, tenant, seen: Default::default() }).unwrap();
+        volume
+    };
+    (0..count).map(create).collect()
+}
+
+fn subsystem_of(cluster: &Cluster, volume: &Rc<Volume>) -> String {
+    attach(cluster, volume, &[0], AttachMode::Exclusive)[0].nqn()
+}
+
+fn cap(cluster: &Cluster, volume: &Volume, bytes_per_second: u64) {
+    let caps = Caps::new(None, NonZeroU64::new(bytes_per_second));
+    cluster.ask(&CapVolume { name: volume.name.clone(), caps, seen: Default::default() }).unwrap();
+}
+
+fn open_neighbour(cluster: &Cluster) -> Rc<Client> {
+    let neighbour = open_filled(cluster, "neighbour".into(), MIB);
+    assert!(reads_within(cluster, &neighbour, 128 * KIB, SECOND));
+    neighbour
+}
+
+fn reads_within(cluster: &Cluster, client: &Client, bytes: usize, limit: Duration) -> bool {
+    let answer = cluster.world.try_block_on(limit, client.read(0, bytes as u32));
+    answer.map(|data| assert!(data.unwrap() == vec![1; bytes])).is_some()
+}
+
+/// Each queue begins with a write whose data is asked for. That data comes last, so the gateway must read all the others.
+#[test]
+fn small_nvme_writes_in_front_of_data_that_has_been_asked_for_take_bounded_memory() {
+    for has_multipath in [true, false] {
+        let cluster = cluster();
+        let volume = &volumes_of_one_tenant(&cluster, 1)[0];
+        let options = Options { queues: 4, max_capsule_bytes: 64 * KIB, has_multipath, ..patient() };
+        let path = unchecked(&cluster, 0, &subsystem_of(&cluster, volume), options).unwrap();
+        let data = Bytes::from(vec![7; 128 * KIB]);
+        cluster.wait("a write", path.write(0, data.clone())).unwrap();
+        cap(&cluster, volume, 64 << 10);
+        cluster.world.run_for(5 * SECOND);
+
+        let before = held_bytes();
+        let write = |nth| path.write(0, data.slice(..if nth < 4 { 128 * KIB } else { 64 * KIB }));
+        let writes = Vec::from_iter((0..1000).map(write));
+        let measure = |_| {
+            cluster.world.run_for(10 * MILLISECOND);
+            (held_bytes() - before) >> 20
+        };
+        let mib = (0..300).map(measure).max().unwrap();
+        assert!(mib < 48, "the gateway keeps {mib} MiB for commands that have no room");
+
+        // Without multipath, a command that was sent back a few times would fail in the guest.
+        assert_eq!(path.is_closed(), !has_multipath);
+        cap(&cluster, volume, 0);
+        for outcome in cluster.wait("the writes", join_all(writes)) {
+            match outcome {
+                Ok(()) => {}
+                Err(HostError::Failed(Status::PATH_ERROR)) if has_multipath => {}
+                Err(HostError::Disconnected(_)) if !has_multipath => {}
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the neighbour waits for another tenant's caps")]
+fn large_reads_that_wait_for_their_caps_do_not_hold_up_a_neighbour() {
+    let cluster = cluster();
+    let neighbour = open_neighbour(&cluster);
+    let volumes = volumes_of_one_tenant(&cluster, 20);
+    volumes.iter().for_each(|volume| cap(&cluster, volume, 64 << 10));
+    let open_all = || Vec::from_iter(volumes.iter().map(|volume| plain_client(&cluster, 0, &volume.name)));
+    let (first, second) = (open_all(), open_all());
+    let _using_up_the_caps = Vec::from_iter(first.iter().map(|client| client.read(0, 1 << 20)));
+    cluster.world.run_for(SECOND);
+    let _waiting = Vec::from_iter(second.iter().map(|client| client.read(0, DISK_BYTES)));
+    cluster.world.run_for(SECOND);
+    assert!(reads_within(&cluster, &neighbour, 64 * KIB, SECOND));
+    assert!(
+        reads_within(&cluster, &neighbour, 128 * KIB, 5 * SECOND),
+        "the neighbour waits for another tenant's caps"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the neighbour waits for nodes that it does not need")]
+fn guests_that_wait_for_dead_nodes_do_not_stop_one_whose_data_is_at_hand() {
+    let cluster = cluster();
+    let image = cluster.create_volume("image", DISK_BLOCKS, copies(2), false);
+    cluster.attach(&image, 0).write(0..8);
+    let (snapshot, holders) = (cluster.snapshot(&image, "base"), cluster.first_extent_nodes());
+    let open_clone =
+        |nth| plain_client(&cluster, 0, &cluster.clone_snapshot(&snapshot, &format!("vm{nth}")).name);
+    let guests = Vec::from_iter((0..20).map(open_clone));
+    let neighbour = open_neighbour(&cluster);
+    cluster.world.run_for(10 * SECOND);
+    holders.iter().for_each(|&node| cluster.process(Node(node)).crash());
+    cluster.world.run_for(10 * SECOND);
+    assert!(reads_within(&cluster, &neighbour, 128 * KIB, SECOND));
+
+    let mut reads = select_all(guests.iter().map(|guest| guest.read(0, DISK_BYTES).boxed_local()));
+    assert!(cluster.world.try_block_on(5 * SECOND, &mut reads).is_none(), "the guests do not wait");
+    assert!(reads_within(&cluster, &neighbour, 64 * KIB, SECOND));
+    assert!(
+        reads_within(&cluster, &neighbour, 128 * KIB, 30 * SECOND),
+        "the neighbour waits for nodes that it does not need"
+    );
+}
+
+/// Connects a host, and holds up what it sends on its I/O queue.
+fn lagging_host(cluster: &Cluster, volume: &Rc<Volume>) -> (Controller, Rc<Lag>) {
+    let (host, lags, nqn) = (cluster.world.host(), RefCell::new(Vec::new()), subsystem_of(cluster, volume));
+    let dial = async || {
+        let lag = Lag::before(&host, host.connect(&Gateway(0).nvme_address()).await?);
+        lags.borrow_mut().push(lag.clone());
+        Ok(lag as Rc<dyn Stream>)
+    };
+    let options = Options { max_capsule_bytes: 0, has_multipath: false, ..patient() };
+    let path = cluster.wait("a controller", Controller::connect_over(&host, dial, &nqn, options)).unwrap();
+    let lag = lags.take().pop().unwrap();
+    lag.hold();
+    (path, lag)
+}
+
+/// The data of a small write comes every 4 s, and that of the large one behind them not at all.
+#[test]
+#[should_panic(expected = "half-sent writes have kept their room for over 15 s")]
+fn a_tenant_s_slow_nvme_writes_do_not_stop_a_neighbour() {
+    const SMALL_WRITES: usize = 6;
+    let cluster = cluster();
+    let neighbour = open_neighbour(&cluster);
+    let hosts =
+        Vec::from_iter(volumes_of_one_tenant(&cluster, 64).iter().map(|it| lagging_host(&cluster, it)));
+    let (data, mut writes) = (Bytes::from(vec![7; 8 << 20]), Vec::new());
+    for bytes in [4 * KIB; SMALL_WRITES].into_iter().chain([data.len()]) {
+        writes.extend(hosts.iter().map(|(path, _)| path.write(0, data.slice(..bytes))));
+        cluster.world.run_for(MILLISECOND);
+    }
+    let let_one_go = || hosts.iter().for_each(|(_, lag)| lag.let_one_go());
+    for _command in 0..=SMALL_WRITES {
+        let_one_go();
+        cluster.world.run_for(100 * MILLISECOND);
+    }
+    assert!(reads_within(&cluster, &neighbour, 64 * KIB, SECOND));
+    let mut read = neighbour.read(0, 128 << 10).boxed_local();
+    let is_served = (0..SMALL_WRITES).any(|_| {
+        let_one_go();
+        cluster.world.try_block_on(4 * SECOND, &mut read).is_some()
+    });
+    assert!(is_served, "half-sent writes have kept their room for over 15 s");
+}
+
+#[test]
+#[should_panic(expected = "one tenant has 1056 connections")]
+fn a_tenant_s_nvme_controllers_count_against_its_bound_on_connections() {
+    let cluster = cluster();
+    let mut paths = Vec::new();
+    for volume in volumes_of_one_tenant(&cluster, 32) {
+        let nqn = subsystem_of(&cluster, &volume);
+        paths.extend((0..33).filter_map(|_| unchecked(&cluster, 0, &nqn, patient()).ok()));
+    }
+    let count = paths.iter().filter(|path| !path.is_closed()).count();
+    assert!(count <= 1024, "one tenant has {count} connections");
+}
