@@ -205,6 +205,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
 - [staying-at-version-10](staying-at-version-10.md): why the fixes of 0.3.1 have no new format
 - [takeover-model](takeover-model.md): every ordering of sealing, fencing and takeover
+- [tests-replaced-for-0.5.0](tests-replaced-for-0.5.0.md): whether the tests that changed after 0.4.0 are as strict as they were
 - [tests-that-guard](tests-that-guard.md): rules that no test guarded, and tests that held only for their own seed
 
 ## Bugs
@@ -302,7 +303,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node whose only flash had been drained vouched for nothing after a restart](bugs/drained-flash-vouches-for-nothing.md)
 - [A drain said that a node could be erased while it was still a recorder](bugs/drained-node-still-records.md)
 - [Two drains that never ended](bugs/drains-that-never-end.md)
-- [The drivers deleted snapshots that were not theirs](bugs/drivers-delete-others-snapshots.md)
+- [The CSI driver deleted snapshots that were not its own](bugs/drivers-delete-others-snapshots.md)
 - [A clone listed blocks as changed that nobody had written](bugs/dropped-span-with-births.md)
 - [An NBD client of another machine outlasted the binding of an NVMe host](bugs/early-nbd-client.md)
 - [A trim got ENOSPC while nodes came and went](bugs/early-refusal.md)

@@ -1,0 +1,56 @@
+# The tests that were changed or replaced for 0.5.0
+<!-- Finding out whether it is right: whether the tests that changed after 0.4.0 are as strict as they were -->
+
+Somebody who wrote none of the changes compared 7384e329 with d9d4a1a6. **This was done by reading, and nothing was built or run.**
+The comparison covered what changed in the existing tests, the simulator, the models and the test scripts. Tests that are wholly new were read only where they succeed an old one.
+
+No numeric limit was loosened, no seed was changed, and no existing test was ignored or newly marked as expected to fail. One variant of a test was deleted.
+Two tests had their timing or their cell changed after they had failed, and the first of those hides a cost of its fix.
+
+## Weaker than before
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left` | It waits 5 s before it hides the disks | An idle volume's checkpoint was due, and [is no longer acknowledged on a hidden disk](bugs/write-on-a-disk-just-hidden.md) | **Weaker, and the old test was not wrong.** It asked only that a guest's write waits. In its scene the checkpoint now uses up the time for waiting, so the write is refused. The fix is right, but the old timing should have stayed as an expected failure. The nearest one, `an_overwrite_waits_for_as_long_as_the_paths_of_most_spindles_are_away`, has a write that has itself waited for a minute |
+| `a_guest_that_has_left_no_longer_holds_a_backup_back` | Its nodes have 2 spindles and not 4. The limit is still 1.2 | [The ratio fell to 1.196](bugs/rollback-overtook-a-backup.md) | **Slightly weaker.** The cell was changed to meet the limit. It tests speed and no fault, and a pace that never ended would still give a ratio near 1 |
+| The seeds that lose the store together with nodes | An operator gives the word that status advises, if it names only harmed nodes | [A node that has not found its disks no longer counts as heard](bugs/unmounted-node-was-heard.md) | Weaker for a good reason: the old rule served older bytes. The checks of data are the same. But a needless wait for a harmed node now passes, except in the half of the seeds that have the word in advance |
+| `a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered` | It is no longer unaided. It demands advice for just the destroyed node, and follows it | The same | Weaker for that good reason. Its variant with the word in advance is as it was |
+| `at_a_word::recovery_waits_for_enough_recorders_and_names_them` | It is deleted | [The word now ends that wait](bugs/small-cell-without-its-store.md) | Sound, since it demanded the bug. The original stays, and the model's flaw `AWordExcusesAQuorum` has the new bound |
+| The model of the vault | It is rewritten, with twelve flaws that include the former six, and a stronger property | [The protocol has changed](proof-in-a-bucket.md) | Stricter for this release's movers. The scene for movers of 0.4.0 has one writer where the old model had two, so two rivals of that release during an upgrade are not modelled |
+
+## As strict as before
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `a_blank_node_has_been_heard_before_anybody_lets_it_rejoin_and_one_without_disks_has_not` | Its successor demands the wait, the advice and then the data, in the same four cases | It demanded the bug | As strict |
+| `a_hidden_disk_is_reported_until_its_path_leads_to_it_again_and_is_not_replaced` | It appends before it hides the disk | It demanded that appends to a hidden disk succeed | As strict. `no_write_is_acknowledged_on_a_disk_that_has_just_been_hidden` has the other order |
+| `an_image_that_is_replaced_or_removed_gives_errors_and_so_does_a_volume_that_was_deleted_meanwhile` | It is two tests. One has four harms and not two, and the other demands an undeleted volume's data | It demanded errors after an undeletion | Stricter, though the image now changes while the mover is down, and the deleted volume is a restore and not an import. `a_server_without_tags_cannot_slip_another_image_in_at_any_moment` is there for other moments |
+| `rounds_of_any_length_compare_all_of_a_volume_in_a_month_and_little_more` | Its successor has two more cases, and bounds each round | One round could compare the whole volume | Stricter |
+| `snapshots_settings_and_changed_blocks_go_with_a_volume_and_come_back` | It leaves out blocks that are zeros in both snapshots | A copy stores no zeros that fill a hole | The old test passed by luck. Every block that differs must still be listed alike |
+| `a_shared_volume_is_demoted_only_without_clients` | It waits for the first copy | It raced with the first letter | The assertions are the same |
+| `any_harm_to_any_object_of_a_backup_gives_an_error` | It harms what is under `backups/` and `families/`. Its count of 5 was 6 with the label | A bucket now has objects that are no backup's | As strict. Another test damages the roll |
+| `another_key_or_a_bucket_that_has_lost_its_label_is_refused` | The wrong key comes with another address | A known address is no longer prepared | It demands the same errors. A wrong key at a known address has left this test |
+| `a_missing_folder_is_named`, `a_folder_keeps_the_contract_and_is_not_made_where_it_is_missing` | The error comes at the first request | Opening a folder could hang the mover | As strict |
+| `a_pin_that_is_paused_anywhere_during_a_deletion_keeps_every_pack_or_fails` | It tries 160 moments and not 100 | A pin takes more requests | Stricter |
+| `a_store_or_a_backup_that_is_two_versions_behind_is_refused_with_the_step_to_take` | It is three versions behind | Version 10 still opens | As strict. It is version 9 in both |
+| The two tests of `metadata::upgrades` | One begins at 10 and at 11, and the other at 11 | The version is 12 | As strict |
+| `real::upgrades`, `real::old_gateways` | The last release is 0.4.0, and an eviction is gone | Only gateways of 0.3.1 needed it | Stricter. `real::old_clusters` still runs 0.3.1 |
+| Proxmox: "while its gateways have stopped in order" | A client really vanishes, where a list was mocked | It demanded [the plugin's own rule](bugs/proxmox-rolls-back-half-a-vm.md) | As strict |
+| Proxmox: "a reader may be waiting for it" | The client may write | The controller does not count an absent reader | It follows the controller, which always decided. The plugin's check no longer refuses for a reader at a silent gateway. A connected reader is still checked |
+| The simulator, the leader's rig, the audit, and the tests that build a cell by hand | They give `weir metadata begin` | [A creation no longer begins a cell](bugs/creation-began-an-erased-cell.md) | As strict. `no_creation_begins_a_cell_on_an_erased_store` is new |
+| The simulator's renames | They pass `force` | The check has moved from the callers into the rename | As strict. They never had that check |
+| The real test of a qcow2 image, and `rot_slot` | A message's words, and the width of a volume's number | Both have changed in the product | As strict |
+
+## Changes that their authors had not listed
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| Everything that calls `Cluster::before_upgrade` | Its text is the same, and it still begins at version 10. So it now goes from 10 to 12 | The last release has 11, for which `at_last_version` is new | **A gap.** Nothing is lost from the old cases. But no random seed, and only a few scenarios, make the upgrade from 11 that users of 0.4.0 make |
+| The simulator's `begin_cell` | It lets the refusal `needs_upgrade` pass | A single cell is now begun too, and one of version 10 cannot be | Harmless |
+| The seeds' schedules of snapshots | They pass `may_delete` | A new plan now asks before it deletes | As strict |
+| `real::api::preconditions` | It has no body for imports | [That route is gone](bugs/api-import-never-worked.md) | Sound |
+| The two tests of `gc::estimates` | They use the new calls, with the same numbers | Garbage is counted in stored bytes | Stricter, since they check both bounds too |
+| The model of recorders | It calls `Roster::lets_begin`, and has two more flaws | The rule has one home | Stricter |
+| `a_node_that_comes_back_blank_has_been_heard` | It is now `a_node_that_is_let_rejoin_blank_has_been_heard` | The name claimed too much | Its body is the same |
+
+The drivers' tests of late deletions were changed and changed back, and are as they were.
