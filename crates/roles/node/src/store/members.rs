@@ -10,6 +10,7 @@ use weir_wire::node::Class;
 use super::disk::{Condition, Disk};
 use super::disks::add_written;
 use super::recover::{DiskError, check_fit, format, identify, read_label};
+use super::room::wipe_room_on_flash;
 use super::{Phase, Store};
 use crate::format::{Label, Member};
 
@@ -68,6 +69,7 @@ impl Store {
             }
         };
         if let Some(former) = check_path()? {
+            former.device.iter().for_each(Device::close);
             self.abandon_disk(&former).await;
         }
         if let Some(geometry) = disk.spindle_geometry() {
@@ -186,8 +188,21 @@ impl Store {
         if self.is_still_read(&disk) {
             return Err(DiskError::StillRead { path: path.into() });
         }
+        let is_to_be_wiped = disk.tier == Tier::Flash && disk.is_working();
+        if !is_to_be_wiped {
+            disk.device.iter().for_each(Device::close);
+        }
         self.abandon_disk(&disk).await;
-        self.save_membership().await
+        let saved = self.save_membership().await;
+        // Until that is saved, a restart would use the device again, and must find there what the recorder has promised.
+        if is_to_be_wiped
+            && saved.is_ok()
+            && let Err(error) = wipe_room_on_flash(&disk).await
+        {
+            tracing::warn!(disk = disk.path, %error, "the removed disk may still have names from the metadata");
+        }
+        disk.device.iter().for_each(Device::close);
+        saved
     }
 
     /// What lies on a disk that takes no writes is being moved, and may be the last good copy until then.
@@ -205,13 +220,13 @@ impl Store {
             .any(|disk| disk.path == path && disk.permit().is_err() && self.is_still_read(disk))
     }
 
+    /// The caller closes the device.
     async fn abandon_disk(&self, disk: &Rc<Disk>) {
         let was_unknown = !disk.is_loaded() && self.is_member(disk);
         disk.tasks.take();
         if disk.is_loaded() {
             disk.condition.replace(Condition::Failed("it has been removed".into()));
         }
-        disk.device.iter().for_each(Device::close);
         if disk.tier == Tier::Flash {
             self.give_up_journal_on(disk.id).await;
         } else {

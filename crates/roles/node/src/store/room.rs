@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use weir_core::size::{GIB, MIB};
 use weir_device::{Device, Tier};
 use weir_wire::node::Class;
 use weir_wire::recorder::RecorderError;
@@ -16,9 +17,14 @@ use weir_wire::types::disk::CopyRoom;
 
 use super::Store;
 use super::disk::Disk;
+use super::health::zeros;
 use crate::catalog::{DeferredFrees, most_room_pages};
 use crate::format::copy::BLOCK_BYTES;
 use crate::format::{DeviceId, PAGE};
+
+/// Nothing records how far copies have ever reached, and a room on flash may have terabytes. This covers both areas of a full
+/// cell's copy.
+const MAX_WIPED_BYTES: u64 = GIB;
 
 #[derive(Clone)]
 pub struct Room {
@@ -30,6 +36,20 @@ pub struct Room {
 fn bytes_on_flash(disk: &Disk) -> Option<u64> {
     let cache_bytes = disk.flash_geometry().map(|geometry| geometry.cache_end() - geometry.cache().start)?;
     Some(cache_bytes / 4 * 3 / BLOCK_BYTES * BLOCK_BYTES)
+}
+
+/// Overwrites all copies and drafts on a flash device that has been removed, since they name tenants and volumes in the clear.
+pub(super) async fn wipe_room_on_flash(disk: &Disk) -> io::Result<()> {
+    let (Some(device), Some(flash), Some(bytes)) =
+        (&disk.device, disk.flash_geometry(), bytes_on_flash(disk))
+    else {
+        return Ok(());
+    };
+    let end = flash.cache_end();
+    for start in (end - bytes.min(MAX_WIPED_BYTES)..end).step_by(MIB as usize) {
+        device.write(Class::Client, start, vec![zeros(MIB.min(end - start) as usize)]).await?;
+    }
+    device.sync(Class::Client).await
 }
 
 impl Store {

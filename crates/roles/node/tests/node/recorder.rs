@@ -216,6 +216,44 @@ fn the_copy_leaves_flash_that_is_drained() {
     }
 }
 
+fn shows_copy(rig: &Rig, path: &str, copy: u64) -> bool {
+    let pages = [0, 20, 40].map(|page| contents(copy, page * 4092..page * 4092 + 100));
+    rig.drives(path).iter().any(|drive| pages.iter().any(|bytes| !drive.find(bytes).is_empty()))
+}
+
+#[test]
+fn flash_that_has_been_drained_and_removed_shows_no_copy_that_it_has_ever_had() {
+    for pause in [Duration::ZERO, SECOND] {
+        let mut rig = with_two_flash_devices();
+        record(&rig, 1, 0..200 * KIB, 1).unwrap();
+        record(&rig, 2, 0..KIB, 2).unwrap();
+        rig.restart();
+        let path = [FLASH, OTHER_FLASH].into_iter().find(|path| shows_copy(&rig, path, 1)).unwrap();
+        command(&rig, path, DiskAction::Drain).unwrap();
+        rig.world.run_for(pause);
+        while command(&rig, path, DiskAction::Remove).is_err() {
+            rig.world.run_for(SECOND / 100);
+        }
+        rig.process.lose_power();
+        assert!(!shows_copy(&rig, path, 1) && !shows_copy(&rig, path, 2), "the removed flash has names");
+        rig.restart();
+        assert_eq!(checked_revision(&rig), Some(2));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removed spindle has names")]
+fn a_spindle_that_has_been_drained_and_removed_shows_no_copy() {
+    let rig = without_flash(1);
+    record(&rig, 1, 0..20 * KIB, 1).unwrap();
+    let mut paths = rig.next_heartbeat().disks.each.into_iter().map(|disk| disk.path);
+    let path = paths.find(|path| path != FLASH && shows_copy(&rig, path, 1)).unwrap();
+    command(&rig, &path, DiskAction::Drain).unwrap();
+    rig.world.run_for(30 * SECOND);
+    command(&rig, &path, DiskAction::Remove).unwrap();
+    assert!(!shows_copy(&rig, &path, 1), "the removed spindle has names");
+}
+
 #[test]
 fn a_copy_that_outgrows_flash_moves_to_a_spindle_and_one_that_outgrows_that_is_refused() {
     let mut rig = Rig::new(1, config(96, 1024, false));
