@@ -207,7 +207,7 @@ codes! {
         NodeCannotBeCalled = "node_cannot_be_called",
         /// A node answers the controller, but other nodes cannot call it.
         NodeHiddenFromNodes = "node_hidden_from_nodes",
-        /// A node can store nothing.
+        /// A node can store nothing, or takes no new data because it has no flash.
         NodeCannotStore = "node_cannot_store",
         /// A node holds pieces that the records have on other nodes.
         MisplacedPieces = "misplaced_pieces",

@@ -71,6 +71,19 @@ pub(super) fn has_lost_every_slow_disk(node: &Node) -> bool {
     !slow.is_empty() && slow.iter().all(|disk| disk.state.is_lost())
 }
 
+/// Flash that has failed is listed, and has a warning of its own. Flash that has been removed is not.
+pub(super) fn warning_of_no_flash(node: &Node) -> Option<Warning> {
+    let (name, disks) = (node.name(), &node.disks);
+    let has_flash = disks.reports.iter().any(|disk| disk.tier == Tier::Flash && disk.is_member());
+    (disks.refuses_new_data && !has_flash && !disks.reports.is_empty() && node.trouble.is_none()).then(|| {
+        warning!(
+            NodeCannotStore,
+            "{name} has no flash, so it takes no new data. Add some with `weir disk add {name} PATH --flash`."
+        )
+        .node(name)
+    })
+}
+
 fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<Warning> {
     let (node, path) = (owner.name(), &disk.path);
     let add =

@@ -8,7 +8,7 @@ use weir_core::{ExtentId, Scheme};
 use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
 use weir_wire::{Subject, Warning, WarningCode, warning};
 
-use super::disks::has_lost_every_slow_disk;
+use super::disks::{has_lost_every_slow_disk, warning_of_no_flash};
 use crate::state::ControllerState;
 use crate::versions::MAX_SNAPSHOTS;
 
@@ -356,6 +356,7 @@ impl ControllerState {
                         .node(node.name()),
                 );
             }
+            warnings.extend(warning_of_no_flash(node));
             if self.space.misplaced_bytes_on(id) > 0 {
                 warnings.push(warning!(MisplacedPieces, "{} holds {} that the records have on other nodes. It is kept until they no longer need it. \
                      If it has another node's disks, start it under that node's name.",

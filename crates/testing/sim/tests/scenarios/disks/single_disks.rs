@@ -9,7 +9,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::types::NodeState;
 use weir_wire::types::disk::{DiskAction, DiskReport, DiskState, Tier};
-use weir_wire::{AdminError, ErrorCode};
+use weir_wire::{AdminError, ErrorCode, WarningCode};
 use weir_world::Drive;
 
 use crate::{MILLISECOND, SECOND, longest_wait, replicated};
@@ -124,6 +124,24 @@ fn a_node_whose_flash_has_died_serves_its_spindles_and_takes_writes_again_with_n
         assert_eq!(first_node(&cluster).incarnation, before.incarnation);
         verify_without_two_others(&cluster, &volume);
     }
+}
+
+#[test]
+fn status_names_a_node_whose_flash_has_been_removed_until_it_has_new_flash() {
+    let (cluster, volume) = filled(1);
+    let named = || {
+        cluster.world.run_for(20 * SECOND);
+        let warnings = cluster.status().warnings.into_iter();
+        Vec::from_iter(warnings.filter(|it| it.code == WarningCode::NodeCannotStore).map(|it| it.message))
+    };
+    cluster.command_disk(0, FLASH, DiskAction::InjectFailure).unwrap();
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    cluster.wait_until("the flash to fail", || disk(&cluster, FLASH).state.is_lost());
+    assert!(named().is_empty());
+    cluster.command_disk(0, FLASH, DiskAction::Remove).unwrap();
+    assert!(matches!(&named()[..], [only] if only.starts_with("n0 has no flash")), "{:?}", named());
+    cluster.add_disk(0, FLASH, 4 * MIB).unwrap();
+    assert!(named().is_empty());
 }
 
 #[test]
