@@ -100,7 +100,8 @@ fn render(survey: &UpgradeStatus) -> String {
     }
     let unheard =
         survey.unheard.iter().map(|it| format!("Cannot tell what {} runs: {}.\n", it.address, it.why));
-    let members = "Members of etcd are not listed. Restart any that were started by an earlier release.";
+    let members =
+        "Members of etcd and API servers are not listed. Restart any that an earlier release has started.";
     format!("{table}\n{members}\n{}{}", unheard.collect::<String>(), what_is_next(&survey.report))
 }
 
