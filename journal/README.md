@@ -214,6 +214,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
 - [An added cell has no mover and no target](bugs/added-cell-has-no-mover.md)
 - [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)
+- [A volume that is always on flash falls to spindles](bugs/always-on-flash-falls-to-spindles.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [The API's import could never succeed](bugs/api-import-never-worked.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
@@ -323,6 +324,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A half-full cell was warned that a loss could stop its writes](bugs/false-warning-of-a-loss.md)
 - [A fill got ENOSPC seconds before it would fit](bugs/fast-fill-is-refused.md)
 - [One term's fencing tokens ran into the next term's (S8)](bugs/fencing-token-overflow.md)
+- [The finish of an upgrade overlooks API servers](bugs/finish-overlooks-api-servers.md)
 - [A recovery from a cell's first copy waited for nobody](bugs/first-copy-names-no-recorders.md)
 - [The safe copy of the authority recovered nothing after a revocation](bugs/first-copy-of-the-authority.md)
 - [A mirror of a small and a large disk never got its first copy (J7)](bugs/first-copy-of-unequal-disks.md)
@@ -341,6 +343,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Without controllers, one busy answer stopped a forwarding gateway](bugs/forgotten-owner.md)
 - [A migration's source read what its target wrote](bugs/former-host-reads-on.md)
 - [A host read on after its attachment had ended (A1)](bugs/former-hosts.md)
+- [Forwarded background reads fill the flash](bugs/forwarded-background-reads.md)
 - [Overwrites hung on a full cell, and what could not be placed was never refused (H4, and part of H5)](bugs/full-cell-hangs.md)
 - [In a full cell, a hydrating guest's reads got ENOSPC](bugs/full-cell-refused-hydrating-reads.md)
 - [On a full disk no backup could be deleted](bugs/full-disk-deleted-no-backup.md)
@@ -445,6 +448,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [No alert paged when all the controllers of one cell were down (R12)](bugs/no-page-for-a-dead-cell.md)
 - [A full cell had no room left for a checkpoint, or for a trim (P20)](bugs/no-room-for-a-checkpoint.md)
 - [An NVMe host's waiting writes swelled the gateway](bugs/nvme-backlogs-swell-the-gateway.md)
+- [A node without flash was healthy](bugs/node-without-flash-was-healthy.md)
 - [Two NVMe hosts took turns unnoticed](bugs/nvme-hosts-take-turns.md)
 - [An active directory of an older release was called a standby](bugs/old-directory-called-a-standby.md)
 - [A directory with an old store, or with two (M4)](bugs/old-directory-store.md)
@@ -535,6 +539,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
 - [A retired cell stops tenants in all others](bugs/retired-cell-stops-tenants.md)
+- [A returned disk names tenants](bugs/returned-disks-name-tenants.md)
 - [Nodes that returned after a repair stopped all overwrites](bugs/returned-nodes-stop-overwrites.md)
 - [A snapshot's merge could drop a lost page of its map that had returned](bugs/returned-page-of-a-snapshot.md)
 - [A disk that came back empty counted as whole](bugs/returning-disks.md)
@@ -633,6 +638,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One node could falsify data that had no signatures, and a scrub found nothing (S2)](bugs/unsigned-data.md)
 - [A spindle with an unwritable part stopped its whole node (R6)](bugs/unwritable-region.md)
 - [Status called a cell whole while its recorders were not (P30)](bugs/up-before-recording.md)
+- [An upgrade stops a tenant's snapshots without a word](bugs/upgrade-stops-a-tenants-snapshots.md)
 - [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
 - [Mirrors used up a cell's volume numbers](bugs/volume-numbers-run-out.md)
 - [A volume that gets no flash stays pending](bugs/volume-without-flash-stays-pending.md)

@@ -63,6 +63,21 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the last change is missing")]
+    fn the_next_run_gets_a_change_that_was_made_late_in_a_long_stall() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("kept");
+        let (mut kept, _) = Kept::open(&path).unwrap();
+        let (usual, last) = (format!("weir::changes: {:1000}\n", "a cap"), b"weir::changes: a purge\n");
+        (0..=MAX_BYTES / usual.len()).for_each(|_| kept.add_if_of_a_change(usual.as_bytes()));
+        kept.add_if_of_a_change(last);
+        drop(kept);
+        let (_, left) = Kept::open(&path).unwrap();
+        assert!(left.lines.starts_with(usual.as_bytes()));
+        assert!(left.lines.ends_with(last), "the last change is missing");
+    }
+
+    #[test]
     fn every_line_is_synced_and_its_writer_does_not_wait_for_that() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("kept");

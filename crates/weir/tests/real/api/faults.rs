@@ -10,6 +10,16 @@ use serde_json::Value;
 use super::{MIB, User, start};
 use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, spec};
 
+/// The finish of an upgrade goes by the same list, and an older server is refused from then on.
+#[test]
+#[should_panic(expected = "no API server is listed")]
+fn the_status_of_an_upgrade_shows_which_release_an_api_server_runs() {
+    let cluster = start(1, "");
+    assert_eq!(User::new(&cluster, "platform", "cloud").send("GET volumes").0, 200);
+    let status = cluster.json("upgrade status");
+    assert!(items(&status["processes"]).iter().any(|it| it["name"] == "a0"), "no API server is listed");
+}
+
 impl User<'_> {
     /// It does not matter which try has done the work.
     #[track_caller]

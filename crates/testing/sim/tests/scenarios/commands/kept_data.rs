@@ -94,6 +94,26 @@ fn a_tenant_s_snapshots_in_all_cells_count_together() {
 }
 
 #[test]
+#[should_panic(expected = "status does not name the tenant")]
+fn status_names_a_tenant_that_keeps_too_much_to_get_a_snapshot() {
+    let Desk { cluster, client } = &with_quota(1);
+    let volume = cluster.create_volume("disk", BLOCKS, copies(3), false);
+    cluster.wait("a tenant", client.set_tenant(&"disk".into(), Some("red".into()))).unwrap();
+    let guest = cluster.attach(&volume, 0);
+    let refusal = ["a", "b", "c"].into_iter().find_map(|own| {
+        guest.write(0..BLOCKS);
+        cluster.wait("a snapshot", client.ensure_snapshot(&"disk".into(), own, 0)).err()
+    });
+    assert_eq!(refusal.map(|why| why.code), Some(ErrorCode::QuotaExceeded));
+    cluster.world.run_for(600 * SECOND);
+    let names_it = |message: &str| message.split(|it: char| !it.is_alphanumeric()).any(|word| word == "red");
+    assert!(
+        cluster.status().warnings.iter().any(|it| names_it(&it.message)),
+        "status does not name the tenant"
+    );
+}
+
+#[test]
 fn a_tenant_cannot_take_all_of_a_cell_s_snapshots() {
     let desk = with_quota(1);
     create(&desk, "disk").unwrap();

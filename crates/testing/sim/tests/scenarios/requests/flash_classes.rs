@@ -8,9 +8,11 @@ use weir_admin::{Client, Named};
 use weir_core::size::MIB;
 use weir_core::{FlashClass, Policy};
 use weir_sim::{Cluster, Machine, Shape, Volume};
+use weir_wire::types::disk::DiskAction;
+use weir_wire::types::writers::IN_BACKGROUND;
 use weir_wire::{AdminError, ErrorCode};
 
-use crate::SECOND;
+use crate::{SECOND, plain_client};
 
 const NODES: usize = 7;
 const BLOCKS: u32 = 1024;
@@ -236,6 +238,70 @@ fn what_a_clone_has_overwritten_of_its_template_gives_way() {
     rig.crowd();
     let on_flash = rig.shown("disk").flash_bytes.max(rig.shown("clone").flash_bytes.saturating_sub(5 * MIB));
     assert!(on_flash < MIB, "overwritten blocks are still kept: {on_flash} bytes");
+}
+
+#[test]
+#[should_panic(expected = "blocks that only snapshots have are kept")]
+fn what_scattered_overwrites_leave_to_snapshots_gives_way() {
+    let rig = Rig::new(1, striped());
+    rig.give(FlashClass::Always);
+    let guest = plain_client(&rig.cluster, 0, "disk");
+    for pass in 0..4 {
+        for block in (0..u64::from(BLOCKS)).map(|nth| nth * 389 % u64::from(BLOCKS)) {
+            let mut compressible = weir_sim::noise(3000).to_vec();
+            compressible.resize(4096, 0);
+            rig.cluster.wait("a write", guest.write(block * 4096, compressible.into())).unwrap();
+        }
+        rig.cluster.world.run_for(10 * SECOND);
+        let (named, own) = (Named::from("disk"), format!("s{pass}"));
+        rig.cluster.wait("a snapshot", rig.client.ensure_snapshot(&named, &own, 0)).unwrap();
+    }
+    rig.cluster.world.run_for(60 * SECOND);
+    rig.crowd();
+    let on_flash = rig.shown("disk").flash_bytes;
+    assert!(on_flash < 6 * MIB, "blocks that only snapshots have are kept: {on_flash} bytes");
+}
+
+#[test]
+#[should_panic(expected = "reads still go to spindles")]
+fn it_is_back_on_flash_after_a_node_s_only_flash_has_been_removed() {
+    let rig = Rig::new(1, striped());
+    rig.give(FlashClass::Always);
+    assert_eq!(rig.misses(), 0);
+    let (cluster, path) = (&rig.cluster, "flash/journal");
+    let node = cluster.first_extent_nodes()[0];
+    cluster.command_disk(node, path, DiskAction::Drain).unwrap();
+    cluster.wait_until("the removal", || cluster.command_disk(node, path, DiskAction::Remove).is_ok());
+    cluster.world.run_for(180 * SECOND);
+    assert_eq!(rig.misses(), 0, "reads still go to spindles");
+}
+
+/// Returns how much is promoted by background reads through a gateway, of a snapshot that gateway 0 owns.
+fn promoted_by_background_reads(gateway: usize) -> u64 {
+    let rig = Rig::new(1, striped());
+    let cluster = &rig.cluster;
+    cluster.snapshot(&rig.volume, "night");
+    cluster.delete_volume(&rig.neighbour);
+    cluster.close_volumes();
+    let other = plain_client(cluster, 0, "disk@night");
+    cluster.wait("a read", other.read(0, 4096)).unwrap();
+    let counters = || {
+        cluster.world.run_for(5 * SECOND);
+        cluster.status().counters
+    };
+    let (before, backup) =
+        (counters(), plain_client(cluster, gateway, &format!("disk@night{IN_BACKGROUND}")));
+    for offset in (0..64).map(|nth| nth * 37 % 64 * MIB / 16) {
+        cluster.wait("a read", backup.read(offset, 64 << 10)).unwrap();
+    }
+    counters().since(before).promoted_bytes
+}
+
+#[test]
+#[should_panic(expected = "forwarded background reads go to flash")]
+fn background_reads_stay_off_flash_through_any_gateway() {
+    assert_eq!(promoted_by_background_reads(0), 0);
+    assert_eq!(promoted_by_background_reads(1), 0, "forwarded background reads go to flash");
 }
 
 #[test]
