@@ -12,6 +12,7 @@ use weir_rpc as rpc;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, noise};
 use weir_wire::node::{Fenced, NodeCall};
+use weir_world::Drive;
 
 use crate::{SECOND, copies, plain_client};
 
@@ -43,21 +44,55 @@ pub fn with_data(cluster: Cluster, policy: Policy) -> Cluster {
     cluster
 }
 
-/// Changes the bytes that lie `skip` after each `mark` on the node's disks, or changes them back.
-pub fn forge_at(cluster: &Cluster, node: usize, mark: &[u8], skip: u64) {
-    cluster.process(Node(node)).crash();
-    for drive in cluster.drives_of(node, "") {
-        for at in drive.find(mark) {
-            let old = drive.read(at + skip, UNNOTICED_CHANGE.len());
-            drive.overwrite(at + skip, &Vec::from_iter(old.iter().zip(UNNOTICED_CHANGE).map(|(a, b)| a ^ b)));
-        }
+/// Has the false bytes on a node, each with their drive and offset.
+pub struct Forgery {
+    node: usize,
+    places: Vec<(Drive, u64, Vec<u8>)>,
+}
+
+impl Forgery {
+    /// Leaves alone what the node has stored since, which is true.
+    pub fn undo(self, cluster: &Cluster) {
+        while_stopped(cluster, self.node, || {
+            for (drive, at, forged) in &self.places {
+                if drive.read(*at, forged.len()) == *forged {
+                    change(drive, *at);
+                }
+            }
+        });
     }
+}
+
+fn while_stopped(cluster: &Cluster, node: usize, tamper: impl FnOnce()) {
+    cluster.process(Node(node)).crash();
+    tamper();
     cluster.ensure_running(Node(node));
     cluster.world.run_for(2 * SECOND);
 }
 
-pub fn forge(cluster: &Cluster, node: usize) {
-    forge_at(cluster, node, MARK, 100);
+/// Returns the new bytes. A second change brings back the old ones.
+fn change(drive: &Drive, at: u64) -> Vec<u8> {
+    let old = drive.read(at, UNNOTICED_CHANGE.len());
+    let new = Vec::from_iter(old.iter().zip(UNNOTICED_CHANGE).map(|(a, b)| a ^ b));
+    drive.overwrite(at, &new);
+    new
+}
+
+/// Changes the bytes that lie `skip` after each `mark` on the node's disks, or changes them back.
+pub fn forge_at(cluster: &Cluster, node: usize, mark: &[u8], skip: u64) -> Forgery {
+    let mut places = Vec::new();
+    while_stopped(cluster, node, || {
+        for drive in cluster.drives_of(node, "") {
+            for at in drive.find(mark) {
+                places.push((drive.clone(), at + skip, change(&drive, at + skip)));
+            }
+        }
+    });
+    Forgery { node, places }
+}
+
+pub fn forge(cluster: &Cluster, node: usize) -> Forgery {
+    forge_at(cluster, node, MARK, 100)
 }
 
 fn read(cluster: &Cluster, gateway: usize, first: u64, blocks: u64) -> Option<Bytes> {
@@ -131,7 +166,7 @@ fn a_false_tag_does_not_mislead_the_replay_of_a_log() {
 #[test]
 fn a_block_whose_every_copy_is_false_gives_an_error() {
     let cluster = cluster_with_data(Shape::roomy(4), copies(2));
-    (0..4).for_each(|node| forge(&cluster, node));
+    (0..4).for_each(|node| _ = forge(&cluster, node));
     assert!(read(&cluster, 0, 0, 1).is_none(), "false bytes were read");
 }
 

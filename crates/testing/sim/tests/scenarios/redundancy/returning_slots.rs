@@ -85,7 +85,10 @@ fn old_pieces_are_kept_while_no_gateway_can_verify_what_has_returned() {
 /// Releases 0.3.0 and 0.3.1 leave this when such a slot returns: it is in every piece, and no loss is on record.
 fn with_an_unsigned_slot(cluster: &Cluster) -> Ledger<'_> {
     let disk = settled(cluster, copies(2));
-    cluster.first_extent_nodes().into_iter().for_each(|node| forge_at(cluster, node, FIRST_BLOCK, BLOCK + 8));
+    cluster
+        .first_extent_nodes()
+        .into_iter()
+        .for_each(|node| _ = forge_at(cluster, node, FIRST_BLOCK, BLOCK + 8));
     cluster.world.run_for(10 * SECOND);
     cluster.finish_upgrade();
     disk

@@ -45,9 +45,9 @@ fn sign_everything(cluster: &Cluster) {
 
 fn assert_every_liar_is_read_around(cluster: &Cluster) {
     for liar in 0..cluster.shape.nodes() {
-        forge(cluster, liar);
+        let forgery = forge(cluster, liar);
         verify(cluster, 0);
-        forge(cluster, liar);
+        forgery.undo(cluster);
     }
 }
 
