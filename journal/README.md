@@ -210,6 +210,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 ## Bugs
 
+- [A test forged new pieces when it meant to undo a forgery](bugs/a-test-forged-what-it-meant-to-mend.md)
 - [A repeated abort took the running guest's disk](bugs/abort-beside-a-lingering-source.md)
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
 - [An added cell has no mover and no target](bugs/added-cell-has-no-mover.md)
@@ -464,6 +465,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A fuzzer of NVMe hosts read zeros or older bytes, through its own fault](bugs/older-bytes-under-nvme-fuzzing.md)
 - [An abandoned write landed if its client went back to an older connection (W2)](bugs/older-connection.md)
 - [One tenant takes every connection of a gateway](bugs/one-tenant-takes-every-connection.md)
+- [One seed judged the reads of a flood, which vary tenfold between seeds](bugs/one-seed-judged-the-reads-of-a-flood.md)
 - [One token could be given to two volumes](bugs/one-token-on-two-volumes.md)
 - [Another volume's empty extents took reserved room](bugs/open-extents-take-reserved-room.md)
 - [A clone showed another tenant's names (P55)](bugs/origin-of-another-tenant.md)

@@ -84,8 +84,8 @@ async fn use_greedily(host: Host, client: Rc<Client>, flood: Flood, writes: bool
     join_all((0..flood.depth).map(keep_asking)).await;
 }
 
-/// Two volumes flood with writes, and two with reads.
-fn beside_floods(spindles: u32, flood: Flood) {
+/// Two volumes flood with writes, and two with reads. The quiet ones must be quick at every seed, and the floods at the median one.
+fn beside_floods(spindles: u32, seeds: &[u64], flood: Flood) {
     let shape = Shape {
         spindles,
         flash_bytes: 64 * MIB,
@@ -94,11 +94,19 @@ fn beside_floods(spindles: u32, flood: Flood) {
         map_cache_bytes: 64 * MIB,
         ..Shape::of_mebibytes(&[1024; 6])
     };
-    share(&Cluster::new(1, shape), flood, SECOND / 2);
+    let run = |&seed: &u64| share(&Cluster::new(seed, shape.clone()), flood, SECOND / 2);
+    assert_not_starved(flood, &Vec::from_iter(seeds.iter().map(run)));
 }
 
-/// The floods run for `lead_time` before anything is measured.
-fn share(cluster: &Cluster, flood: Flood, lead_time: Duration) {
+fn assert_not_starved(flood: Flood, runs: &[[f64; 2]]) {
+    for (kind, least) in flood.least_mb_per_second.into_iter().enumerate() {
+        let enough = runs.iter().filter(|rates| rates[kind] > least).count();
+        assert!(2 * enough > runs.len(), "{flood:?} moved {runs:.0?} MB/s");
+    }
+}
+
+/// Returns the MB/s that the floods read and write. They run for `lead_time` before anything is measured.
+fn share(cluster: &Cluster, flood: Flood, lead_time: Duration) -> [f64; 2] {
     let (host, figures) = (cluster.world.host(), Rc::new(Figures::default()));
     let quiet: Vec<_> = (0..QUIET_VOLUMES)
         .map(|nth| open_filled(cluster, format!("quiet{nth}"), QUIET_BLOCKS * 4096))
@@ -133,24 +141,24 @@ fn share(cluster: &Cluster, flood: Flood, lead_time: Duration) {
     );
     println!("{seen}");
     assert!(quiet_ms.iter().all(|&ms| ms < 10.0), "{seen}");
-    assert!(
-        flood_rates[0] > flood.least_mb_per_second[0] && flood_rates[1] > flood.least_mb_per_second[1],
-        "{seen}"
-    );
+    flood_rates
 }
 
 #[test]
 fn quiet_volumes_stay_quick_beside_large_sequential_floods_that_keep_the_journals_full() {
     beside_floods(
         8,
+        &[1],
         Flood { request_bytes: MIB, depth: 32, is_sequential: true, least_mb_per_second: [200.0, 50.0] },
     );
 }
 
 #[test]
 fn quiet_volumes_stay_quick_beside_random_floods() {
+    // The reads begin with a cold cache, and how soon it warms differs much from seed to seed.
     beside_floods(
         2,
+        &[1, 2, 3],
         Flood {
             request_bytes: 64 << 10,
             depth: 128,
@@ -160,6 +168,7 @@ fn quiet_volumes_stay_quick_beside_random_floods() {
     );
     beside_floods(
         2,
+        &[1],
         Flood { request_bytes: 4096, depth: 128, is_sequential: false, least_mb_per_second: [2.0, 20.0] },
     );
 }
@@ -206,5 +215,5 @@ fn quiet_volumes_stay_quick_beside_floods_that_fill_the_gateways_network() {
         is_sequential: true,
         least_mb_per_second: [150.0, 50.0],
     };
-    share(&cluster, flood, 3 * SECOND);
+    assert_not_starved(flood, &[share(&cluster, flood, 3 * SECOND)]);
 }
