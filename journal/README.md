@@ -448,8 +448,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Nine bad pages that held nothing cost a whole spindle](bugs/nine-bad-pages.md)
 - [No alert paged when all the controllers of one cell were down (R12)](bugs/no-page-for-a-dead-cell.md)
 - [A full cell had no room left for a checkpoint, or for a trim (P20)](bugs/no-room-for-a-checkpoint.md)
-- [An NVMe host's waiting writes swelled the gateway](bugs/nvme-backlogs-swell-the-gateway.md)
 - [A node without flash was healthy](bugs/node-without-flash-was-healthy.md)
+- [An NVMe host's waiting writes swelled the gateway](bugs/nvme-backlogs-swell-the-gateway.md)
 - [Two NVMe hosts took turns unnoticed](bugs/nvme-hosts-take-turns.md)
 - [An active directory of an older release was called a standby](bugs/old-directory-called-a-standby.md)
 - [A directory with an old store, or with two (M4)](bugs/old-directory-store.md)
