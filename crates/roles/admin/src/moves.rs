@@ -16,6 +16,7 @@ pub type Tell<'a> = &'a dyn Fn(Progress, Option<&str>);
 
 pub struct Move {
     id: MoveId,
+    volume: VolumeId,
     name: String,
     from: CellId,
     to: CellId,
@@ -78,7 +79,7 @@ impl Client {
         let id = source
             .order(&StartMove { gate, id, volume: report.lasting_id(), to, is_for_drain: false })
             .await?;
-        Ok(Some(Move { id, name: report.info.name, from, to }))
+        Ok(Some(Move { id, volume: report.lasting_id(), name: report.info.name, from, to }))
     }
 
     /// Does nothing to a volume that is not moving.
@@ -108,9 +109,12 @@ impl Client {
                 );
                 return Ok(None);
             }
-            // A new leader has forgotten how it ended.
-            let is_there =
-                end.is_some() | (self.describe(&it.name.as_str().into()).await?.1.info.id.cell == it.to);
+            let is_there = match self.describe(&it.name.as_str().into()).await {
+                // It has been renamed or deleted since.
+                Err(why) if why.code == ErrorCode::NoSuchVolume && end.is_some() => true,
+                // A new leader has forgotten how it ended.
+                found => found?.1.info.id.cell == it.to || end.is_some(),
+            };
             Ok(Some(
                 is_there
                     .then_some(())
@@ -118,6 +122,11 @@ impl Client {
             ))
         })
         .await?
+    }
+
+    /// Returns the present name of a volume that has moved, unless it has been deleted.
+    pub async fn name_after(&self, it: &Move) -> Result<Option<String>> {
+        Ok(self.find_moved(&it.name, it.volume).await?.map(|now| now.info.name))
     }
 
     async fn keep_looking<T>(&self, tell: Tell<'_>, look: impl AsyncFn() -> Result<Option<T>>) -> Result<T> {

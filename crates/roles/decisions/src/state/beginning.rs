@@ -154,6 +154,7 @@ impl ControllerState {
         self.space.note_fault(self.cx.now);
         self.review_validation();
         self.end_broken_jobs();
+        self.open_all_left_behind();
         self.dispatch();
     }
 }

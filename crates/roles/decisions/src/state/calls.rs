@@ -301,6 +301,7 @@ impl ControllerState {
             call,
         )?;
         if was_deleted {
+            self.open_if_left_behind(call.volume);
             self.readmit_reservation(call.volume);
             self.readmit_to_flash(call.volume);
             let is_own = |volumes: &Volumes, clone| self.versions.is_clone_of(volumes, clone, call.volume);

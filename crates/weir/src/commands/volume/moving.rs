@@ -23,13 +23,15 @@ pub struct Move {
 
 impl Move {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let (name, volume) = (&self.name, self.name.as_str().into());
+        let (name, mut volume) = (&self.name, self.name.as_str().into());
         let started = match self.cell {
             Some(cell) => client.changing(client.move_volume(&volume, CellId(cell))).await?,
             None => client.changing(client.cancel_move(&volume)).await.map(|()| None)?,
         };
         if let Some(started) = started.as_ref().filter(|_| self.wait) {
             client.await_move(started, &progress_with_trouble(format!("Moving {name}"))).await?;
+            let renamed = client.name_after(started).await.map_err(weir_wire::AdminError::in_part)?;
+            volume = renamed.map_or(volume, |it| it.as_str().into());
         }
         let now = client.volume(&volume).await.map_err(weir_wire::AdminError::in_part)?;
         output.show(&now, || match self.cell.filter(|_| started.is_some() && !self.wait) {

@@ -1,6 +1,7 @@
 //! Moves between cells.
 
 mod contents;
+mod deletions;
 mod drains;
 mod faults;
 mod handover;

@@ -268,6 +268,26 @@ impl ControllerState {
         }
     }
 
+    /// Opens a volume whose move has ended while it was deleted. One without a snapshot has not been offered to another cell.
+    pub(in crate::state) fn open_if_left_behind(&mut self, head: VolumeId) {
+        let record = &self.volumes[head].record;
+        if record.is_closed_for(ClosedFor::Leaving)
+            && self.move_of(record.lasting_id()).is_none()
+            && self.volumes.snapshots_of(&record.info.name).next().is_none()
+        {
+            tracing::info!(volume = record.info.name, "a volume is opened, since its move has ended");
+            self.open_volume(head);
+        }
+    }
+
+    /// Call this at the start of a term, since release 0.4.0 has brought such volumes back closed.
+    pub(in crate::state) fn open_all_left_behind(&mut self) {
+        let closed = self.volumes.listed_heads().filter(|it| it.record.is_closed_for(ClosedFor::Leaving));
+        for head in Vec::from_iter(closed.map(|it| it.record.info.id)) {
+            self.open_if_left_behind(head);
+        }
+    }
+
     /// The volume itself is kept for as long as any deleted one. It gets another name, or whoever undeleted the moved one might get it.
     pub(super) fn delete_departed(&mut self, id: MoveId) -> Result<(), AdminError> {
         let MoveRecord { gate, volume, .. } = self.shipping.moves.records[&id];
