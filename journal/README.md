@@ -270,6 +270,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One controller on the wrong store answered for the cell (M11)](bugs/controller-on-empty-store.md)
 - [A change of policy that could not fit was accepted (H10)](bugs/conversion-that-cannot-fit.md)
 - [Restores and standbys dropped a part of the policy](bugs/copies-dropped-settings.md)
+- [A move or a mirror's round hung once its copy had lost its map](bugs/copy-hung-on-a-lost-map.md)
 - [A routine creation began a cell on an erased store](bugs/creation-began-an-erased-cell.md)
 - [A credit put both copies in one rack](bugs/credit-in-one-rack.md)
 - [Status stated more credit than could be written (P110)](bugs/credit-overstated.md)
@@ -277,12 +278,14 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway did not use the credit that status showed](bugs/credit-under-pressure.md)
 - [CreateVolume changed a volume that it should have refused](bugs/csi-changes-an-existing-volume.md)
 - [Damage under a hydrating guest went unreported](bugs/damage-under-a-guest-was-unreported.md)
+- [Open: a damaged standby is mended only if its cell has room for it twice](bugs/damaged-standby-needs-room-twice.md)
 - [What waited for one cell held up the others (P52)](bugs/dead-cell-holds-room.md)
 - [A dead gateway kept a detached volume in use](bugs/dead-gateway-holds-a-detached-volume.md)
 - [One dead link stops a hydrating guest](bugs/dead-link-stops-a-hydrating-guest.md)
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
 - [With one silent name server, nothing could make a new connection (H8)](bugs/dead-name-server.md)
 - [A deleted volume went on taking writes](bugs/deleted-volume-served-on.md)
+- [A volume that was deleted as its move began came back closed for good](bugs/deleted-while-closing.md)
 - [Deleting one backup destroyed another, after one failed `stat`, one 404 or a list that lagged](bugs/deletion-destroyed-another-backup.md)
 - [A refused deletion destroyed snapshots, and a purge could stop halfway](bugs/deletion-in-steps.md)
 - [The API confirmed the deletion of a snapshot that stayed (P45, P80)](bugs/deletion-of-a-renamed-snapshot.md)
@@ -314,12 +317,14 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A tenant's empty volumes aborted every leader](bugs/empty-volumes-abort-every-leader.md)
 - [`mirror end` opened the older state, and left the newer one closed](bugs/end-beside-a-demoted-site.md)
 - [With `--size`, a disk with a signature at its end was formatted](bugs/end-beyond-size.md)
+- [`mirror end` opened a standby that was known to have lost blocks](bugs/end-opened-a-damaged-standby.md)
 - [A host kept the disk of an attachment that had ended](bugs/ended-attachment-keeps-disk.md)
 - [Ending a migration let a waiting guest's volume be deleted](bugs/ended-migration-gives-up-a-guest.md)
 - [Reads and repair waited for ever after losses that the policy survives (H5, R11)](bugs/endless-waits.md)
 - [An erased store said that a volume had been deleted](bugs/erased-store-denies-by-identifier.md)
 - [An erased store turned NVMe hosts away for good](bugs/erased-store-denies-hosts.md)
 - [An evicted NVMe host wrote on](bugs/evicted-host-writes-on.md)
+- [Open: a site that has lost a volume's map cannot fail back](bugs/failback-needs-a-lost-map.md)
 - [A change of controller forgot which guests had been refused (P143)](bugs/failover-forgets-refusals.md)
 - [A scrub or a move put what one node had forged in the place of true pieces (S2)](bugs/false-piece-believed.md)
 - [A half-full cell was warned that a loss could stop its writes](bugs/false-warning-of-a-loss.md)
@@ -644,6 +649,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
 - [Mirrors used up a cell's volume numbers](bugs/volume-numbers-run-out.md)
 - [A volume that gets no flash stays pending](bugs/volume-without-flash-stays-pending.md)
+- [`volume move --wait` failed for a move that had succeeded](bugs/wait-denied-a-finished-move.md)
 - [Guests that wait stop the others of their gateway](bugs/waiting-guests-stop-all-others.md)
 - [Two imports that wait for room stop a whole mover](bugs/waiting-imports-stop-a-mover.md)
 - [One waiting write ended a Linux host's reads](bugs/waiting-write-ends-reads.md)

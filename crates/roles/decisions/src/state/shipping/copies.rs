@@ -106,6 +106,7 @@ impl ControllerState {
             Some(it) if it.closed.get().is_none_or(|it| it.contents != Contents::PartOf(id)) => {
                 "is used otherwise now"
             }
+            Some(_) if self.has_lost_footing(job.head) => "has lost data: see `weir status`",
             Some(_) => return Ok(()),
         };
         Err(refusal!(VolumeChanged, "the volume of {} {why}", job.name))

@@ -54,6 +54,18 @@ impl ControllerState {
         }
     }
 
+    /// Whether a volume that is being copied into has lost a part of itself, or of the snapshot that it has begun with.
+    /// If that is its map or its log, no gateway can open it, and its mover would wait for good.
+    pub(super) fn has_lost_footing(&self, head: VolumeId) -> bool {
+        let tree = self.versions.tree();
+        let mut ancestors = std::iter::successors(tree[head].parent(), |&it| tree[it].parent());
+        let base = ancestors.find(|&it| self.volumes.listed_snapshot(it).is_some());
+        let is_lost = |id: ExtentId| self.nodes.has_too_few_left(&self.extents[&id].layout);
+        self.volumes.awaits_acceptance(self.cx.now, head)
+            || self.repairs.critical_in(tree[head].lineage()).any(is_lost)
+            || base.is_some_and(|it| self.wholeness_of(it) == Wholeness::Damaged)
+    }
+
     /// Fails if a copy has lost blocks, or may have. Only the second is worth waiting for.
     pub(super) fn check_is_whole(&self, copy: VolumeId) -> Result<(), AdminError> {
         match self.wholeness_of(copy) {

@@ -5,7 +5,7 @@ use weir_commands::mirrors::Part;
 use weir_commands::schedules::Plan;
 use weir_core::{CellId, VolumeId};
 use weir_decisions::records::{CellRecord, Change, Key, MirrorRecord, Records, put};
-use weir_sim::Machine::{Controller, Mover};
+use weir_sim::Machine::{Controller, Gateway, Mover};
 use weir_sim::backups::Site;
 use weir_sim::mirrors::{EAST, Pair, WEST};
 use weir_sim::{Cluster, Shape};
@@ -47,6 +47,68 @@ fn a_standby_that_has_lost_blocks_has_no_lag_until_it_has_fetched_them_again() {
     west.ensure_running(Mover(0));
     west.world.run_for(2 * SECOND);
     pair.wait("a switchover", pair.switch_over());
+}
+
+#[test]
+fn a_standby_that_has_lost_blocks_is_opened_by_an_end_only_once_it_has_fetched_them_again() {
+    let pair = filled_pair();
+    let west = &pair.sites[WEST].cluster;
+    west.process(Mover(0)).crash();
+    destroy_a_part(west);
+    west.world.run_for(3 * SECOND);
+    west.ensure_running(Mover(0));
+    west.wait_until("the end", || try_change(&pair, WEST, End).is_ok());
+    assert!(pair.wait("a read", pair.read_volumes(WEST)) == pair.present_state());
+}
+
+fn destroy_the_newest_map(cluster: &Cluster) {
+    cluster.lose(&cluster.footings_of(CellId(0), "a").into_iter().rfind(|it| !it.is_large).unwrap().nodes);
+    (0..cluster.shape.gateways).for_each(|it| cluster.restart(Gateway(it)));
+}
+
+#[test]
+fn a_standby_that_loses_its_map_during_a_round_is_fetched_again() {
+    let pair = filled_pair();
+    let west = &pair.sites[WEST].cluster;
+    let is_copying = || !west.records_of(0).unwrap().shipping.mirrors[&pair.id].shipments().is_empty();
+    while !is_copying() {
+        west.world.run_for(SECOND / 1000);
+    }
+    west.process(Mover(0)).crash();
+    destroy_the_newest_map(west);
+    west.ensure_running(Mover(0));
+    write(&pair, &pair.disks[0], 0, 4096);
+    check_is_exact(&pair);
+    pair.wait("a switchover", pair.switch_over());
+}
+
+#[test]
+#[should_panic(expected = "the failback does not end")]
+fn a_failback_ends_although_the_old_site_has_lost_its_map() {
+    let pair = filled_pair();
+    let east = &pair.sites[EAST].cluster;
+    pair.wait("a failover", pair.fail_over());
+    destroy_the_newest_map(east);
+    let failback = async {
+        pair.change(EAST, super::parts::FAIL_BACK).await.expect("the failback does not end");
+        pair.catch_up().await;
+    };
+    east.world.try_block_on(120 * SECOND, failback).expect("the failback does not end");
+}
+
+#[test]
+#[should_panic(expected = "the standby is not mended")]
+fn a_standby_that_takes_over_half_of_its_cell_is_mended() {
+    let shapes = [[256; 9], [64; 9]].map(|it| Shape { movers: 1, ..Shape::of_mebibytes(&it) });
+    let sites = Pair::sites(0, shapes);
+    let disks = vec![sites[EAST].create("a", 80 * MIB)];
+    let pair = Pair::new(sites, disks);
+    (0..320).for_each(|nth| write(&pair, &pair.disks[0], nth * MIB / 4, MIB / 4));
+    pair.wait("a round", pair.catch_up());
+    let west = &pair.sites[WEST].cluster;
+    destroy_a_part(west);
+    west.world.run_for(3 * SECOND);
+    west.world.try_block_on(120 * SECOND, pair.catch_up()).expect("the standby is not mended");
 }
 
 #[test]

@@ -130,3 +130,30 @@ fn no_volume_s_name_keeps_a_clone_from_moving() {
     move_to(&site, "clone", SECOND_CELL);
     site.check_holds(&clone);
 }
+
+#[test]
+fn a_move_whose_copy_loses_its_map_on_the_way_fails_and_opens_the_volume() {
+    let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(18) });
+    let (cluster, disk) = (&site.cluster, site.create_in(Some(FIRST), "v", 16 * MIB, false));
+    for nth in 0..6 {
+        fill(&site, &disk, 4);
+        site.take_snapshot(&disk, &format!("s{nth}"));
+    }
+    let started = start(&site, "v");
+    let copy = || {
+        let records = cluster.records_of(1)?;
+        let first = *records.shipping.moves.values().next()?.made.first()?;
+        Some(records.volumes[&first].info.name.split_once('@')?.0.to_owned())
+    };
+    cluster.wait_until("the first snapshot", || copy().is_some());
+    cluster.process(Mover(0)).crash();
+    cluster.world.run_for(2 * SECOND);
+    let map = cluster.footings_of(SECOND_CELL, &copy().unwrap()).into_iter().rfind(|it| !it.is_large);
+    cluster.lose(&map.unwrap().nodes);
+    (0..cluster.shape.gateways).for_each(|it| cluster.restart(Gateway(it)));
+    cluster.ensure_running(Mover(0));
+    let end = cluster.world.try_block_on(120 * SECOND, site.client.await_move(&started, &|_, _| ()));
+    end.expect("the move has neither failed nor ended").unwrap_err();
+    write(&site, &disk);
+    site.check_holds(&disk);
+}

@@ -178,10 +178,16 @@ impl ControllerState {
         });
     }
 
-    /// Ends a standby's mirror, unless the newest writes may lie at a site that stays closed.
+    /// Ends a standby's mirror, unless it may have lost blocks, or the newest writes may lie at a site that stays closed.
     pub(super) fn end_beside(&mut self, id: MirrorId, other: Part) {
         let why = "the other site takes no writes, and may have some that this standby lacks: promote one of the two first";
+        let may_lack_blocks = self.mirror(id).record.newest().is_some() && !self.is_newest_whole(id);
         let check = match other.is_open() {
+            true if may_lack_blocks => Err(refusal!(
+                MirrorConflict,
+                "the standby may have lost blocks: wait until `weir mirror list` shows a lag, and `weir status` no loss{}",
+                advice_on_force(Aim::End)
+            )),
             true => self.check_can_become(id, Part::Ended),
             false => Err(refusal!(MirrorConflict, "{why}{}", advice_on_force(Aim::End))),
         };
