@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use weir_commands::admin::{GetStatus, ListVolumes};
+use weir_commands::recovery::BeginCell;
 use weir_commands::snapshots::ListSnapshots;
 use weir_commands::volumes::CreateVolumes;
 use weir_controller::Config;
-use weir_core::compat::Software;
+use weir_core::compat::{Gate, Software};
 use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
@@ -71,6 +72,7 @@ impl Ownership {
         world.run_for(Duration::from_secs(1));
         let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
         world.block_on(async {
+            controllers.call(&BeginCell { gate: Gate::early() }).await.unwrap();
             controllers.call(&create("v")).await.unwrap();
             let join = Join {
                 software: Software::default(),
@@ -107,7 +109,7 @@ impl Ownership {
             waiting_slots: 0,
             avoid: vec![],
             lagging: vec![],
-            garbage: Garbage(0),
+            garbage: Garbage::exactly(0),
         }
     }
 }
