@@ -47,8 +47,11 @@ impl ControllerState {
     pub(super) fn keeps_anothers_key(&self, head: VolumeId) -> bool {
         let (version, lasting_id) = (&self.versions.tree()[head], self.volumes[head].record.lasting_id());
         let mut of_others = version.kept_spans().filter(|span| span.creator < lasting_id);
+        // A run that has been merged with later births is under their creator's key.
         of_others.any(|span| {
-            self.keys.of(span.creator).is_some() && self.extents.has_births_in(version.lineage(), span)
+            self.keys.of(span.creator).is_some()
+                && (self.extents.log_within(span).next().is_some()
+                    || self.extents.cold_within(span).next().is_some())
         })
     }
 

@@ -172,7 +172,7 @@ impl Extents {
     }
 
     /// Returns the lowest number from which all extents are both kept and created by this head.
-    pub fn own_from(&self) -> ExtentNumber {
+    fn own_from(&self) -> ExtentNumber {
         self.lineage.spans().last().map_or(self.kept_from(), |own| own.from.max(self.kept_from()))
     }
 

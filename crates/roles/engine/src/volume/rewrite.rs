@@ -23,7 +23,6 @@ use weir_wire::control::versions::FinishFlatten;
 use weir_wire::{node, warning};
 
 use weir_wire::forward::Operation;
-use weir_wire::types::Keeping;
 use weir_wire::types::usage::Hold;
 
 use super::Volume;
@@ -94,7 +93,8 @@ impl Volume {
         let (ownership, mut passes) = (&self.ownership, 0);
         while self.is_to_be_flattened() {
             self.rewrite_all_inherited().await;
-            let keeping = Keeping { from: self.extents.own_from(), ..ownership.limits.keeping() };
+            // A run has one count for all its births, so only the controller can tell whether another's key is still needed.
+            let keeping = ownership.limits.keeping();
             tracing::debug!(passes, holding = ?self.map.borrow().summary().holding(keeping), "ended a pass of flattening");
             // Only this counts the pages as having moved. And the last checkpoint's summary may be the snapshot's own.
             let is_flat = || self.map.borrow().summary().holding(keeping).inherited_bytes == 0;

@@ -352,6 +352,26 @@ fn flattening_the_clones_of_a_purged_volume_erases_its_key() {
 }
 
 #[test]
+fn a_clone_that_has_merged_its_template_s_blocks_with_its_own_is_flattened_in_the_end() {
+    let cluster =
+        Cluster::new(1, Shape { keep_deleted: std::time::Duration::ZERO, encode_after: SECOND, ..shape() });
+    let (template, guest) = written(&cluster, "template");
+    drop(guest);
+    cluster.world.run_for(30 * SECOND);
+    let snapshot = cluster.snapshot(&template, "first");
+    let clone = cluster.clone_snapshot(&snapshot, "clone");
+    cluster.delete_snapshot(&snapshot);
+    cluster.delete_volume(&template);
+    for _ in 0..12 {
+        cluster.attach(&clone, 1).write(0..4);
+        cluster.world.run_for(20 * SECOND);
+    }
+    cluster.flatten(&clone);
+    assert_eq!((count_of_keys(&cluster), heirs_of_keys(&cluster)), (1, Vec::new()));
+    cluster.read_back(&clone, 0);
+}
+
+#[test]
 fn a_status_that_lacks_a_cell_says_nothing_of_the_cluster_s_keys() {
     let cluster =
         Cluster::new(1, Shape { cells: 2, checks_jobs: true, has_root_key: true, ..Shape::roomy(8) });
