@@ -77,6 +77,13 @@ fn postcard_by_itself_refuses_an_addition_rather_than_guess_its_format() {
 
 #[test]
 fn a_cluster_admits_its_own_version_and_the_next() {
-    let admitted = [9, 10, 11, 12].map(|version| ClusterVersion(10).admit(version).is_ok());
+    let admitted = [10, 11, 12, 13].map(|version| ClusterVersion(11).admit(version).is_ok());
     assert_eq!(admitted, [false, true, true, false]);
+}
+
+#[test]
+fn this_release_also_runs_in_a_cluster_whose_last_upgrade_was_not_finished() {
+    let admitted =
+        [9, 10].map(|cluster| [12, 13].map(|version| ClusterVersion(cluster).admit(version).is_ok()));
+    assert_eq!(admitted, [[false, false], [true, false]]);
 }
