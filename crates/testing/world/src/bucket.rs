@@ -32,6 +32,8 @@ pub struct BucketFaults {
     pub never_found: Vec<String>,
     /// Every read of these paths gets an error.
     pub unreadable: BTreeSet<String>,
+    /// So does every read of a part that has one of these offsets, in any object.
+    pub bad_offsets: Vec<u64>,
     /// These wait for many seconds, and are then carried out or fail.
     pub hanging_share: f64,
     /// These packs are confirmed, and not stored.
@@ -245,6 +247,9 @@ impl Bucket for SimBucket {
     fn get_part(&self, path: String, range: std::ops::Range<u64>) -> Pending<'_, Option<Part>> {
         self.send(move |it| {
             let Some(whole) = it.read(&path)? else { return Ok(None) };
+            if it.shared.faults.borrow().bad_offsets.iter().any(|at| range.contains(at)) {
+                return Err(BucketError::Refused("Input/output error".into()));
+            }
             let [start, end] = [range.start, range.end].map(|at| whole.len().min(at as usize));
             let version = it.shared.versions.borrow().get(&path).copied().unwrap_or(0).to_string();
             let version = if it.shared.hides_versions.get() { String::new() } else { version };

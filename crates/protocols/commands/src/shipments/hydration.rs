@@ -73,7 +73,8 @@ pub type Digest = u32;
 /// The checksums by which a disk is known. Only movers work them out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
-    pub samples: Digest,
+    /// One that could not be read has none.
+    pub samples: Vec<Option<Digest>>,
     /// These go as far as the disk has been read. One that could not be read has none.
     pub stretches: Vec<Option<Digest>>,
     /// The chunks beyond that which guests have been given.
@@ -83,9 +84,13 @@ pub struct Contents {
 impl Contents {
     /// Whether nothing that both know differs.
     pub fn agree_with(&self, other: &Self) -> bool {
-        let mut pairs = self.stretches.iter().zip(&other.stretches).filter_map(|(a, b)| a.zip(*b));
-        self.samples == other.samples && pairs.all(|(a, b)| a == b)
+        agree(&self.samples, &other.samples) && agree(&self.stretches, &other.stretches)
     }
+}
+
+/// Whether no part differs that could be read both times.
+pub fn agree(some: &[Option<Digest>], others: &[Option<Digest>]) -> bool {
+    some.iter().zip(others).filter_map(|(a, b)| a.zip(*b)).all(|(a, b)| a == b)
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -1,9 +1,11 @@
 //! The checksums by which an import knows its source. The cell stores them, so none of this may change.
 
 use std::ops::Range;
+use std::pin::pin;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_commands::shipments::Setback;
 use weir_commands::shipments::hydration::Digest;
 
 use super::foreign::Disk;
@@ -19,6 +21,7 @@ const MOST_PARTITIONS: usize = 16;
 const SCATTERED_SAMPLES: u64 = 48;
 const SCATTERED_BYTES: u64 = 32 * KIB;
 const SAMPLES_AT_ONCE: usize = 16;
+const MOST_UNREADABLE_SAMPLES: usize = 8;
 
 /// Only zeros have this.
 pub const ZEROS: Digest = 0;
@@ -36,22 +39,35 @@ pub fn of_parts(parts: &[Digest]) -> Digest {
 }
 
 /// Reads a few MiB: where disks say who they are and when they were last used, and some places in between.
-pub async fn of_samples(disk: &Disk<'_>) -> Result<Digest> {
-    let head = disk.read(0..START_BYTES).await?;
-    let places = stream::iter(places_of_samples(&head, disk.size_bytes));
-    let others = places.map(async |it| disk.read(it).await.map(|data| of_bytes(&data)));
-    let mut parts: Vec<_> = others.buffered(SAMPLES_AT_ONCE).try_collect().await?;
-    parts.push(of_bytes(&head));
-    Ok(of_parts(&parts))
+///
+/// A bad sector costs only its own sample. With too many of those, too little is left to know the disk by.
+pub async fn of_samples(disk: &Disk<'_>) -> Result<Vec<Option<Digest>>> {
+    let read = async |place| match disk.read(place).await {
+        Err(damage @ Setback::Final(_)) if !disk.is_rejected() => Ok(Err(damage)),
+        outcome => outcome.map(Ok),
+    };
+    let head = read(0..START_BYTES).await?;
+    let places = stream::iter(places_of_samples(head.as_deref().unwrap_or_default(), disk.size_bytes));
+    let mut all = vec![head.map(|data| of_bytes(&data))];
+    let others = places.map(async |it| read(it).await.map(|found| found.map(|data| of_bytes(&data))));
+    let mut others = pin!(others.buffered(SAMPLES_AT_ONCE));
+    while let Some(found) = others.try_next().await? {
+        all.push(found);
+        if let Some(damage) = all.iter().filter_map(|it| it.as_ref().err()).nth(MOST_UNREADABLE_SAMPLES) {
+            return Err(damage.clone());
+        }
+    }
+    Ok(all.into_iter().map(Result::ok).collect())
 }
 
+/// The partitions come last, so that the others keep their order if the table cannot be read.
 fn places_of_samples(head: &[u8], size_bytes: u64) -> Vec<Range<u64>> {
     let partitions = partitions_in(head).into_iter().filter(|&it| it > 0 && it < size_bytes);
     let starts = partitions.take(MOST_PARTITIONS).flat_map(|it| [it, it.saturating_add(INNER_START)]);
     let last = size_bytes.saturating_sub(START_BYTES) / SECTOR_BYTES * SECTOR_BYTES;
     let step = (size_bytes / (SCATTERED_SAMPLES + 1)).next_multiple_of(4 * KIB).max(START_BYTES);
     let scattered = (1..=SCATTERED_SAMPLES).map(|nth| (nth * step, SCATTERED_BYTES));
-    let all = starts.chain([INNER_START, last]).map(|it| (it, START_BYTES)).chain(scattered);
+    let all = scattered.chain([INNER_START, last].into_iter().chain(starts).map(|it| (it, START_BYTES)));
     all.map(|(start, bytes)| start..start.saturating_add(bytes)).collect()
 }
 

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, OnceCell};
 use weir_commands::shipments::Setback;
-use weir_commands::shipments::hydration::{Contents, Digest, Foreign};
+use weir_commands::shipments::hydration::{Contents, Digest, Foreign, agree};
 use weir_core::compat::{Added, Gate};
 use weir_wire::forward::hydration::CHUNK_BYTES;
 
@@ -81,7 +81,7 @@ impl<'a> Import<'a> {
 
     async fn new(mover: &'a Mover, disk: Disk<'a>, known: Option<&Contents>) -> Result<Self> {
         let samples = digests::of_samples(&disk).await?;
-        if known.is_some_and(|it| it.samples != samples) {
+        if known.is_some_and(|it| !agree(&it.samples, &samples)) {
             return Err(disk.reject_as_another());
         }
         let recognized_at = Mutex::new(known.is_none().then_some(1));
@@ -100,7 +100,11 @@ impl<'a> Import<'a> {
     pub fn contents(&self) -> Contents {
         let Contents { samples, stretches, early_chunks } = &*self.known.borrow();
         let early_chunks = early_chunks.iter().take(MOST_EARLY_CHUNKS_STORED).map(|(&at, &it)| (at, it));
-        Contents { samples: *samples, stretches: stretches.clone(), early_chunks: early_chunks.collect() }
+        Contents {
+            samples: samples.clone(),
+            stretches: stretches.clone(),
+            early_chunks: early_chunks.collect(),
+        }
     }
 
     fn chunks_per_stretch(&self) -> u64 {
@@ -127,7 +131,11 @@ impl<'a> Import<'a> {
     }
 
     fn expect_same(&self, known: Digest, found: Digest) -> Result<()> {
-        if known == found {
+        self.expect(known == found)
+    }
+
+    fn expect(&self, is_same: bool) -> Result<()> {
+        if is_same {
             return Ok(());
         }
         self.is_look_alike.set(true);
@@ -136,7 +144,7 @@ impl<'a> Import<'a> {
 
     async fn check_samples(&self) -> Result<()> {
         let found = digests::of_samples(&self.disk).await?;
-        self.expect_same(self.known.borrow().samples, found)
+        self.expect(agree(&self.known.borrow().samples, &found))
     }
 
     /// A chunk that cannot be read has its error in place of a checksum.

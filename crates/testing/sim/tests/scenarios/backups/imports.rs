@@ -10,6 +10,7 @@ use weir_sim::Machine::{Controller, Gateway, Mover};
 use weir_sim::backups::{Disk, Site};
 use weir_sim::{Cluster, Shape};
 use weir_wire::{ErrorCode, WarningCode};
+use weir_world::BucketFaults;
 
 use super::hydration::{await_whole, end_of, read};
 use super::{MIB, with_disk, write};
@@ -85,6 +86,22 @@ fn an_image_that_is_replaced_or_removed_gives_errors_until_a_copy_of_it_is_back(
         assert_eq!(read(&site, &disk.name, UNSAMPLED), Err(Errno::Io));
         put(&site, "disk.raw", &image);
         await_whole(&site, &disk);
+    }
+}
+
+#[test]
+fn a_bad_sector_in_a_sample_leaves_the_rest_of_the_image_readable() {
+    for bad in [512, MIB] {
+        let (site, source) = with_disk(1);
+        write(&site, &source, UNSAMPLED, 4096);
+        let image = source.contents.borrow().image();
+        put(&site, "disk.raw", &image);
+        begin(&site, IMAGE, "new");
+        site.cluster.bucket.set_faults(BucketFaults { bad_offsets: vec![bad], ..Default::default() });
+        site.cluster.heal();
+        assert_eq!(read(&site, "new", UNSAMPLED), Ok(image.slice(UNSAMPLED as usize..).slice(..4096)));
+        site.cluster.bucket.set_faults(BucketFaults::default());
+        await_whole(&site, &Disk::new("new", source.contents.borrow().clone()));
     }
 }
 
