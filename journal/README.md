@@ -216,6 +216,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An added cell has no mover and no target](bugs/added-cell-has-no-mover.md)
 - [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)
 - [A volume that is always on flash falls to spindles](bugs/always-on-flash-falls-to-spindles.md)
+- [An instant restore hangs when it is pointed at a read-only copy](bugs/again-to-a-read-only-copy.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [The API's import could never succeed](bugs/api-import-never-worked.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
@@ -228,6 +229,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The guide's incremental backup built on a broken one](bugs/backup-on-a-broken-one.md)
 - [A backup that lacked packs counted as whole](bugs/backup-with-holes.md)
 - [The newest backup was said to be fresher than it was (F10)](bugs/backups-looked-fresh.md)
+- [One bad sector stopped a whole import](bugs/bad-sector-stopped-an-import.md)
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
 - [`target add` labelled a bare mount point, and backups went to the mover's own disk](bugs/bare-mount-point-was-labelled.md)
 - [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
@@ -574,6 +576,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A second schedule deleted the first one's snapshots (F8)](bugs/second-schedule-deleted-snapshots.md)
 - [Hosts of a shared volume wait, or are dropped](bugs/shared-hosts-wait.md)
 - [Disks' names shifted, and the node did not start](bugs/shifted-names.md)
+- [Errors for a tenth of a second failed a restore for good](bugs/short-error-failed-a-restore.md)
 - [A lost block could not return once its extent had been signed](bugs/signed-beside-unsigned-formers.md)
 - [One silent cell kept the others' volumes from being attached (P52, P80)](bugs/silent-cell-stops-attaching.md)
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
@@ -596,8 +599,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway's stale version deposed every leader](bugs/stale-gate-deposes-every-leader.md)
 - [After a failover, old data could not be read in a later outage](bugs/stale-layouts.md)
 - [Stale summaries counted as live for good](bugs/stale-summaries.md)
+- [A stalled backup stores its packs again at each try](bugs/stalled-backup-fills-its-target.md)
 - [A standby passed for the disk that had got its source's name](bugs/standby-under-another-disks-name.md)
 - [A standby that had lost blocks showed a lag of a second, and was promoted](bugs/standby-with-lost-blocks.md)
+- [Status misses two kinds of damaged backup](bugs/status-misses-damaged-backups.md)
 - [The manual's steps for a new machine and a second site stopped halfway](bugs/steps-that-stop-halfway.md)
 - [A gateway that was stopping said that a volume did not exist](bugs/stopping-gateway-denies-volumes.md)
 - [One stray node of another cell stopped all writes and repairs (M10)](bugs/stray-node.md)
@@ -629,6 +634,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An undeleted volume's clients were disconnected when it changed threads (W7)](bugs/undeleted-volume-moves.md)
 - [A hydrating volume that was deleted and brought back gave errors for good](bugs/undeleted-volume-stayed-unfinished.md)
 - [`weir assign` took a unit for a domain](bugs/unit-taken-for-a-domain.md)
+- [Damage that could not be marked was inherited, and the warning ended](bugs/unmarked-damage-was-inherited.md)
 - [A node that had not found its disks counted as heard](bugs/unmounted-node-was-heard.md)
 - [A node used disks that no flag named](bugs/unnamed-disks.md)
 - [Changes were missing from the log, and nothing said so](bugs/unread-log-drops-changes.md)

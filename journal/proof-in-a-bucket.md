@@ -38,7 +38,7 @@ We thought of skipping the census in families that began after the upgrade. Anot
 ## Damage
 
 A reader marks a bad pack on the roll, where every later writer of any cluster must see it. A reader stops at the first damage, so a mark also makes each backup from before it suspect, and a writer reads all that it inherits from such a base. Clones thus go on sharing what is sound.
-A read-only or full bucket takes no mark, so the cell also gives up the volume's base.
+The cell also gives up the volume's base. A read-only or full bucket takes no mark, and the cell then [gives up the whole family's](bugs/unmarked-damage-was-inherited.md).
 
 ## A target's identity
 

@@ -24,6 +24,8 @@ const MAX_TARGET_NAME_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 4096;
 /// No list has more in one reply.
 pub const PER_PAGE: usize = 500;
+/// An error about a damaged pack has this among its causes if the bucket has taken no mark of that.
+pub const UNMARKED: &str = "unmarked";
 
 /// It comes from the request that starts the shipment, so a repeat finds its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

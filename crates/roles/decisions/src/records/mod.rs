@@ -38,8 +38,8 @@ pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use shipments::{
-    BackupJob, BackupScheduleRecord, Closed, Contents, CopyJob, Cut, HydrationJob, Job, ShipmentRecord,
-    ShippingRecords, TargetRecord,
+    BackupJob, BackupScheduleRecord, Closed, Contents, CopyJob, Cut, HydrationJob, Job, SeenDamage,
+    ShipmentRecord, ShippingRecords, TargetRecord,
 };
 pub use uses::{HeldNamesRecord, SingleUseRecord, Use, UseId, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};

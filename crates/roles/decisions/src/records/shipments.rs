@@ -88,6 +88,15 @@ pub struct TargetRecord {
 
 /// It stays for an hour after its end, and then for as long as it has a snapshot or something names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeenDamage {
+    /// An instant restore may have gone on from another since.
+    pub target: String,
+    pub unix_seconds: u64,
+    /// Whether the bucket tells later backups of it. One that is full or read-only has taken no mark.
+    pub is_marked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShipmentRecord {
     pub gate: Gate<11>,
     /// This is empty for a copy and an import.
@@ -95,8 +104,8 @@ pub struct ShipmentRecord {
     pub job: Job,
     /// What names the pin of one that reads a backup. It is random, since another cell can have a shipment with the same identifier.
     pub pin: Added<12, ShipmentId>,
-    /// The time of day at which it found its backup damaged, until the volume has a sound one.
-    pub damage_seen: Added<12, u64>,
+    /// It has found its backup damaged, and the volume has no sound one yet.
+    pub damage_seen: Added<12, SeenDamage>,
     /// The metadata has been restored from before the end of this backup, or of the one that this clears away.
     pub may_be_whole: Added<12, ()>,
     /// When it began or ended, by the cell's clock.

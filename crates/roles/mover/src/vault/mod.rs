@@ -21,6 +21,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,10 +30,10 @@ use seal::Seal;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use table::{Layer, Table};
-use weir_commands::shipments::{BackupKey, Place, Setback, Target};
+use weir_commands::shipments::{BackupKey, Place, Setback, Target, UNMARKED};
 use weir_host::Host;
 use weir_host::bucket::{Bucket, BucketError, Part, Pending};
-use weir_wire::{ErrorCode, refusal};
+use weir_wire::{ErrorCode, Subject, refusal};
 pub(crate) use writer::Writer;
 
 use crate::mover::{Mover, Places, Result};
@@ -42,6 +43,8 @@ use crate::section::{Blocks, Parcel, SECTION_BYTES};
 const REQUESTS_AT_ONCE: usize = 16;
 /// An object counts as missing or damaged once it has failed so many times, and the label has been read after each.
 const TRIES: usize = 8;
+/// The pause after an error doubles each time, so that one counts only if it has lasted for 16 s.
+const FIRST_PAUSE: Duration = Duration::from_millis(128);
 
 pub(crate) struct Vault {
     host: Host,
@@ -144,7 +147,10 @@ impl Vault {
         request: impl Fn() -> Pending<'a, Option<T>>,
     ) -> Result<Option<T>> {
         let mut failure = None;
-        for _ in 0..TRIES {
+        for nth in 0..TRIES {
+            if failure.is_some() {
+                self.host.sleep(FIRST_PAUSE * (1 << (nth - 1))).await;
+            }
             failure = match request().await {
                 Ok(None) if presence == Presence::Expected => None,
                 Err(BucketError::Refused(why)) => Some(why),
@@ -184,19 +190,19 @@ impl Vault {
         ask(self.bucket.create(path.into(), self.sealed(path, record))).await
     }
 
-    /// Every pack is read through this, so no damage is seen that the roll does not hear of.
+    /// Every pack is read through this, so the roll hears of all damage that is seen, or else the error says so.
     async fn read_each(
         &self,
         place: Place,
         layers: &[Layer],
         read: impl AsyncFn(&Layer) -> Result<Parcel>,
     ) -> Result<Parcel> {
-        let read = async |layer: &Layer| {
-            let outcome = read(layer).await;
-            if matches!(&outcome, Err(Setback::Final(why)) if why.code == ErrorCode::BackupDamaged) {
-                self.mark_as_damaged(place, layer).await;
+        let read = async |layer: &Layer| match read(layer).await {
+            Err(Setback::Final(why)) if why.code == ErrorCode::BackupDamaged => {
+                let is_marked = self.mark_as_damaged(place, layer).await;
+                Err(Setback::Final(why.naming(Subject::Cause, (!is_marked).then_some(UNMARKED))))
             }
-            outcome
+            outcome => outcome,
         };
         let parcels = futures::future::join_all(layers.iter().map(read)).await;
         Ok(parcels.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())

@@ -135,10 +135,10 @@ impl Vault {
         }
     }
 
-    /// A bucket that takes no writes must not keep a reader from reporting the damage.
-    pub(super) async fn mark_as_damaged(&self, place: Place, &Layer { serial, .. }: &Layer) {
+    /// Returns whether the roll has a mark. A bucket that takes no writes must not keep a reader from reporting the damage.
+    pub(super) async fn mark_as_damaged(&self, place: Place, &Layer { serial, .. }: &Layer) -> bool {
         if self.marked.borrow().len() >= MOST_MARKS_OF_A_SHIPMENT || self.marked.borrow().contains(&serial) {
-            return;
+            return true;
         }
         let mark = |roll: &mut Roll| {
             if !roll.damaged.contains(&serial) {
@@ -151,9 +151,13 @@ impl Vault {
         };
         for _ in 0..TRIES_OF_A_MARK {
             match self.amend(place, mark).await {
-                Ok(_) => return self.marked.borrow_mut().extend([serial]),
+                Ok(_) => {
+                    self.marked.borrow_mut().insert(serial);
+                    return true;
+                }
                 Err(why) => tracing::warn!(?why, "a damaged pack cannot be marked"),
             }
         }
+        false
     }
 }

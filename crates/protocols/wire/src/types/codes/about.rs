@@ -22,7 +22,7 @@ pub enum Subject {
     /// A controller or a directory process, by its name or else by its address.
     Controller,
     EtcdMember,
-    /// What slow requests wait for, in one word.
+    /// What slow requests wait for, or why a fault lasts, in one word.
     Cause,
 }
 

@@ -209,6 +209,84 @@ fn damage_in_a_bucket_that_takes_no_mark_is_not_inherited_by_its_volume() {
     site.check(&back_up(&site, &disk));
 }
 
+fn warns_of_damage(site: &Site) -> bool {
+    site.cluster.wait("status", site.client.status()).unwrap().warns(WarningCode::BackupDamaged)
+}
+
+#[test]
+fn damage_in_a_bucket_that_takes_no_mark_is_not_inherited_from_a_template() {
+    let (site, disk) = with_disk(1);
+    let clone = site.clones_of(&disk, &["clone"]).remove(0);
+    back_up(&site, &disk);
+    rot(&site, "/1-");
+    let name = back_up(&site, &clone).name;
+    site.cluster.bucket.set_faults(BucketFaults { is_read_only: true, ..Default::default() });
+    assert_eq!(verify(&site, &name), Err(ErrorCode::BackupDamaged));
+    site.cluster.bucket.set_faults(BucketFaults::default());
+    let next = back_up(&site, &clone);
+    assert!(!warns_of_damage(&site));
+    site.check(&next);
+}
+
+#[test]
+fn status_warns_for_as_long_as_another_cell_may_build_on_damage_without_a_mark() {
+    let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
+    let (Site { cluster, client }, disk) = (&site, site.create_in(Some(CellId(0)), "disk", 40 * MIB, false));
+    [0, 16 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 8192));
+    let name = back_up(&site, &disk).name;
+    rot(&site, "/1-");
+    cluster.bucket.set_faults(BucketFaults { is_read_only: true, ..Default::default() });
+    let restore = || Restore { cell: Some(CellId(1)), ..Site::restoring(&name, "new") };
+    cluster.wait("a restore", site.ship(async |it| client.restore_backup(it, restore()).await)).unwrap_err();
+    cluster.bucket.set_faults(BucketFaults::default());
+    cluster.world.run_for(5 * SECOND);
+    back_up(&site, &disk);
+    cluster.world.run_for(120 * SECOND);
+    assert!(warns_of_damage(&site));
+}
+
+#[test]
+#[should_panic(expected = "status is silent")]
+fn status_warns_of_a_backup_whose_entry_is_damaged() {
+    let (site, disk) = with_disk(1);
+    let name = back_up(&site, &disk).name;
+    rot(&site, "backups/");
+    assert_eq!(verify(&site, &name), Err(ErrorCode::BackupDamaged));
+    site.cluster.world.run_for(60 * SECOND);
+    assert!(warns_of_damage(&site), "status is silent");
+}
+
+#[test]
+#[should_panic(expected = "status is silent")]
+fn the_warning_outlasts_the_damaged_backup_of_another_cell_s_volume() {
+    let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
+    let (Site { cluster, client }, disk) = (&site, site.create_in(Some(CellId(1)), "disk", 40 * MIB, false));
+    [0, 16 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 8192));
+    back_up(&site, &disk);
+    cluster.world.run_for(5 * SECOND);
+    let newer = back_up(&site, &disk).name;
+    rot(&site, "/1-");
+    assert_eq!(verify(&site, &newer), Err(ErrorCode::BackupDamaged));
+    let deletion = site.ship(async |request| client.delete_backup(request, Site::TARGET, &newer).await);
+    cluster.wait("a deletion", deletion).unwrap();
+    cluster.world.run_for(60 * SECOND);
+    assert!(warns_of_damage(&site), "status is silent");
+}
+
+#[test]
+fn a_pack_that_gives_errors_for_a_few_seconds_is_not_damaged() {
+    let (site, disk) = with_disk(1);
+    let (cluster, name) = (&site.cluster, back_up(&site, &disk).name);
+    let unreadable = paths_with(&site, "/1-").into_iter().collect();
+    cluster.bucket.set_faults(BucketFaults { unreadable, ..Default::default() });
+    let mend = async {
+        site.client.host().sleep(8 * SECOND).await;
+        cluster.bucket.set_faults(BucketFaults::default());
+    };
+    cluster.wait("a restore", futures::future::join(site.try_restore(&name, "new"), mend)).0.unwrap();
+    assert!(!warns_of_damage(&site));
+}
+
 #[test]
 fn a_pack_that_gives_an_error_for_good_is_damaged_and_holds_up_no_backup() {
     let (site, disk) = with_disk(1);

@@ -1,0 +1,18 @@
+# Damage that could not be marked was inherited, and the warning ended
+
+**Who found it.** An independent test of backups at f55d3587, against [the first fix](../proof-in-a-bucket.md#damage).
+
+**How it showed.** A clone's backup was verified while its folder was full, and failed. The backup that status then asked for built on the template's, inherited the rot, and ended the warning. A second cluster that verified with read-only credentials also dropped its warning at the first one's next backup, which had the same rot.
+
+**The cause.** A reader dropped a mark that it could not write, and the cell took every later backup for sound, as if the mark were there.
+
+**The fix.** The reader's error says whether the roll has the mark. If not, the cell builds on no backup of that family any more, and only a backup of another family, or one that has been read whole, ends the warning.
+The record of the damage also keeps its own target. Before, `restore --again` from a sound copy made status blame that copy. That part has only the tester's script.
+
+**Other options.** To give up the whole family's bases after any damage needs no word from the reader, but clones would stop sharing what is sound. To keep the mark as a debt and write it later does not help a reader that may never write.
+
+**What it costs.** After unmarked damage, a family's next backups store their data again.
+
+**What is left.** Another cell or cluster can still build on damage that it has not been told of. The one that has seen it goes on warning, and says so.
+
+**The tests** are `damage_in_a_bucket_that_takes_no_mark_is_not_inherited_from_a_template` and `status_warns_for_as_long_as_another_cell_may_build_on_damage_without_a_mark`.
