@@ -9,11 +9,16 @@ use weir_core::size::MIB;
 use crate::catalogue::in_one_cell_and_in_two;
 use crate::monitoring::{get, metric};
 use crate::spares::named;
-use crate::support::{Cluster, eventually, refuse, spec};
+use crate::support::{Cluster, eventually, pattern, refuse, spec};
 use crate::volumes::time_to_read;
 
 fn of_volume(cluster: &Cluster, name: &str, volume: &str) -> f64 {
     metric(cluster, "c0", &format!("weir_volume_{name}{{volume=\"{volume}\",tenant=\"acme\"}}"))
+}
+
+/// Data that compresses would fill a cell only if it came faster than the cell flushes it.
+fn noise(mib: u64) -> Vec<u8> {
+    pattern("noise", mib * MIB..(mib + 1) * MIB)
 }
 
 fn of_tenant(cluster: &Cluster, name: &str) -> f64 {
@@ -135,9 +140,8 @@ fn a_refused_write_is_logged_counted_and_named_in_status_until_its_volume_writes
     let cluster = Cluster::start(&spec("", &[64; 4]));
     cluster.store("ballast", 16, "--copies 2 --stripe none");
     cluster.run("volume create disk --size 1GiB --copies 2 --stripe none --tenant acme");
-    let write = |mib: u64| {
-        cluster.attach("g0", "disk", async |it| it.write(mib * MIB, vec![1; 1 << 20].into()).await)
-    };
+    let write =
+        |mib: u64| cluster.attach("g0", "disk", async |it| it.write(mib * MIB, noise(mib).into()).await);
     let refused_at = (0..1024).find(|&mib| write(mib).is_err()).unwrap();
     let warned = |status: &serde_json::Value| named(status, "writes_were_refused", "volumes") == ["disk"];
     cluster.await_status("it is named", warned);
@@ -167,9 +171,8 @@ fn a_guest_with_last_nights_snapshot_and_a_reservation_overwrites_its_disk_in_a_
     assert!(refuse(&mut cluster.command("volume reserve safe --size 17MiB")).contains("has only"));
     assert!(refuse(&mut cluster.command("volume reserve hog --size 1GiB")).contains("the cell lacks"));
     let mib_written = |name: &str, most: u64| {
-        let write = |mib: &u64| {
-            cluster.attach("g0", name, async |it| it.write(mib * MIB, vec![1; 1 << 20].into()).await)
-        };
+        let write =
+            |mib: &u64| cluster.attach("g0", name, async |it| it.write(mib * MIB, noise(*mib).into()).await);
         (0..most).take_while(|mib| write(mib).is_ok()).count()
     };
     assert!(mib_written("hog", 1024) < 1024);
