@@ -12,6 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
+use scopeguard::ScopeGuard;
+
 use crate::{clock, pool};
 
 /// A thread goes back to the pool after it has slept for this long.
@@ -63,8 +65,9 @@ impl Crew {
         match sleeper {
             Some(sleeper) => sleeper.unpark(),
             None => {
-                let crew = self.clone();
-                pool::run(move || crew.work());
+                // A pool that ends drops what it has not begun, and the crew lives on for its thread's next loop.
+                let unstarted = scopeguard::guard(self.clone(), |crew| lock(&crew.state).looking -= 1);
+                pool::run(move || ScopeGuard::into_inner(unstarted).work());
             }
         }
     }
@@ -204,6 +207,22 @@ mod tests {
                 }
             }
         });
+    }
+
+    #[test]
+    fn a_thread_that_an_earlier_pool_has_never_started_is_not_waited_for() {
+        let ended = tokio::runtime::Builder::new_current_thread().build().unwrap().handle().clone();
+        let entered = ended.enter();
+        run(|| ());
+        drop(entered);
+        // Another thread of the crew has done the job meanwhile.
+        CREW.with(|crew| lock(&crew.state).jobs.clear());
+        let main = async |_| {
+            let (done, outcome) = mpsc::channel();
+            run(move || done.send(()).unwrap());
+            outcome.recv_timeout(Duration::from_secs(120)).unwrap();
+        };
+        crate::run(main).unwrap();
     }
 
     #[test]
