@@ -23,4 +23,4 @@ Status names up to three of the volumes and snapshots for which a purged key rem
 **The first form of the fix could hang.** Seed 36 of `--snapshots` never ended a flattening. The owner went by its counts of live bytes to see that nothing of another creator was left. But a merge gives all the births of a run one count, so its own blocks counted as another's for good.
 By reading, the controller had a like mistake: it waited for any run with another's births, although a run is under the key of its last birth's creator. Now the owner goes by its counts only for what a parent keeps, as before, and the controller waits for the extents that another has created.
 
-**The tests** are `flattening_the_clones_of_a_purged_volume_erases_its_key` and `a_clone_that_has_merged_its_template_s_blocks_with_its_own_is_flattened_in_the_end`.
+**The tests** are `flattening_the_clones_of_a_purged_volume_erases_its_key` and `a_clone_that_has_merged_its_template_s_blocks_with_its_own_is_flattened_in_the_end`. The second was never run without its fix, but seed 36 is among those of every test run.
