@@ -187,6 +187,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [check-of-merges-and-moves](check-of-merges-and-moves.md): what an independent tester found in parallel merges, classes of flash, repair's schedule, moves and upgrades, and what held
 - [check-of-sorted-runs](check-of-sorted-runs.md): what an independent tester found in sorted runs, encryption and backups, what held, and which replaced tests are less strict
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
+- [checks-of-the-first-fixes](checks-of-the-first-fixes.md): what independent tests found in 0.4.0 and in the first fixes after it, what was not run, and their leads
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
 - [last-check-of-0.4.0](last-check-of-0.4.0.md): the older bugs' scripts, upgrades, the last fixes, and recorded clients under faults on the last builds
@@ -215,8 +216,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
 - [An added cell has no mover and no target](bugs/added-cell-has-no-mover.md)
 - [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)
-- [A volume that is always on flash falls to spindles](bugs/always-on-flash-falls-to-spindles.md)
 - [An instant restore hangs when it is pointed at a read-only copy](bugs/again-to-a-read-only-copy.md)
+- [A volume that is always on flash falls to spindles](bugs/always-on-flash-falls-to-spindles.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [The API's import could never succeed](bugs/api-import-never-worked.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
@@ -278,6 +279,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Status stated more credit than could be written (P110)](bugs/credit-overstated.md)
 - [Writes on credit took twice their size of the free space](bugs/credit-strands-space.md)
 - [A gateway did not use the credit that status showed](bugs/credit-under-pressure.md)
+- [A crew waited for a thread that had never begun](bugs/crew-waited-for-a-thread-that-never-began.md)
 - [CreateVolume changed a volume that it should have refused](bugs/csi-changes-an-existing-volume.md)
 - [Damage under a hydrating guest went unreported](bugs/damage-under-a-guest-was-unreported.md)
 - [Open: a damaged standby is mended only if its cell has room for it twice](bugs/damaged-standby-needs-room-twice.md)
@@ -368,6 +370,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Just after a failover the API listed no gateway, or only one (P79, P96)](bugs/gateways-after-a-failover.md)
 - [Copies that had been given up overwrote a later backup](bugs/given-up-copies-look-whole.md)
 - [A snapshot that had been given up was taken after a later change](bugs/given-up-snapshot-lands.md)
+- [After a revocation in an unfinished upgrade, 0.4.0 cannot recover a lost store](bugs/going-back-after-a-revocation.md)
 - [Installing the package of 0.2.0 had systemd kill every role](bugs/going-back-kills-every-role.md)
 - [Writes before a goodbye were dropped if there were more than 128 (W8)](bugs/goodbye-drops-writes.md)
 - [After a lost store, writes to a grown volume wiped each other's sectors](bugs/growth-after-lost-changes.md)
@@ -471,9 +474,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The old tenant's guest kept a volume that had changed hands](bugs/old-tenants-guest.md)
 - [A fuzzer of NVMe hosts read zeros or older bytes, through its own fault](bugs/older-bytes-under-nvme-fuzzing.md)
 - [An abandoned write landed if its client went back to an older connection (W2)](bugs/older-connection.md)
-- [One tenant takes every connection of a gateway](bugs/one-tenant-takes-every-connection.md)
 - [One seed judged the reads of a flood, which vary tenfold between seeds](bugs/one-seed-judged-the-reads-of-a-flood.md)
+- [One tenant takes every connection of a gateway](bugs/one-tenant-takes-every-connection.md)
 - [One token could be given to two volumes](bugs/one-token-on-two-volumes.md)
+- [After a lost store and a late mount, `go-on` must be given twice](bugs/one-word-is-not-enough.md)
 - [Another volume's empty extents took reserved room](bugs/open-extents-take-reserved-room.md)
 - [A clone showed another tenant's names (P55)](bugs/origin-of-another-tenant.md)
 - [One dead link disconnected a writer that kept to its own range](bugs/overlapping-writes-and-a-dead-link.md)
