@@ -461,6 +461,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node without flash was healthy](bugs/node-without-flash-was-healthy.md)
 - [An NVMe host's waiting writes swelled the gateway](bugs/nvme-backlogs-swell-the-gateway.md)
 - [Two NVMe hosts took turns unnoticed](bugs/nvme-hosts-take-turns.md)
+- [An offer is not quite kept just after overwrites](bugs/offer-shrinks-after-overwrites.md)
 - [An active directory of an older release was called a standby](bugs/old-directory-called-a-standby.md)
 - [A directory with an old store, or with two (M4)](bugs/old-directory-store.md)
 - [A restore overwrote whole copies in a cell that had once been moved](bugs/old-move-overwrites-copies.md)

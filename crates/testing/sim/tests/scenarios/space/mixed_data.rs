@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use weir_core::Policy;
 use weir_core::size::MIB;
+use weir_core::slot::BLOCK_BYTES;
 use weir_sim::unequal::{Content, MixedDisk};
 use weir_sim::{Cluster, Shape};
 use weir_wire::WarningCode;
@@ -102,6 +103,24 @@ fn a_full_cell_takes_scattered_overwrites_of_zeros() {
     blocks.shuffle(&mut cluster.world.host().rng());
     image.overwrite(&blocks, 64);
     filler.overwrite(&filler.blocks_with(|_| true), 16);
+}
+
+/// Only some timings show the bug.
+#[test]
+#[should_panic(expected = "offered blocks were refused")]
+fn an_offer_is_kept_just_after_overwrites_of_compressed_data() {
+    for (timing, overwrites) in (1..=20).flat_map(|timing| [(timing, 300), (timing, 1200)]) {
+        let cluster = Cluster::new(timing, shape(&[12; 5], 16 * MIB));
+        let mut image = MixedDisk::create(&cluster, "image", PLENTY_OF_BLOCKS, copies(2));
+        (0..600).for_each(|nth| cluster.wait_until("room", || image.write(2 * nth, 2, Content::Text)));
+        cluster.world.run_for(REST);
+        let mut filler = MixedDisk::create(&cluster, "filler", PLENTY_OF_BLOCKS, copies(2));
+        let offered = cluster.status().free_bytes["2"] / BLOCK_BYTES as u64;
+        let mut blocks = image.blocks_with(|_| true);
+        blocks.shuffle(&mut cluster.world.host().rng());
+        image.overwrite(&blocks[..overwrites], 8);
+        assert_eq!(filler.fill(offered), offered, "offered blocks were refused in timing {timing}");
+    }
 }
 
 #[test]
