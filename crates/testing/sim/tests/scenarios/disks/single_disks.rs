@@ -331,6 +331,24 @@ fn writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left
 }
 
 #[test]
+#[should_panic(expected = "the first write was refused")]
+fn a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it() {
+    for nodes in [3, 5] {
+        let (cluster, volume) = cluster_with_spindles(5, 1, 256);
+        let (guest, path) = (cluster.attach(&volume, 0), first_spindle(&cluster, 0));
+        let hidden = Vec::from_iter((0..nodes).map(|node| cluster.disks[node].cover(&path)));
+        cluster.world.run_for(120 * SECOND);
+        let mut write = Box::pin(guest.begin_write(0..1));
+        let answer = cluster.world.try_block_on(30 * SECOND, &mut write);
+        assert_ne!(answer, Some(Outcome::NoSpace), "the first write was refused");
+        assert_eq!(answer, None);
+        (0..).zip(hidden).for_each(|(node, drive)| cluster.disks[node].uncover(&path, drive));
+        assert_eq!(cluster.world.try_block_on(30 * SECOND, write), Some(Outcome::Done));
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the overwrite was refused")]
 fn an_overwrite_waits_for_as_long_as_the_paths_of_most_spindles_are_away() {
     let (cluster, volume) = cluster_with_spindles(5, 1, 256);
