@@ -670,6 +670,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Asking for wider stripes turned stripes into copies](bugs/wide-stripe-doubled-the-space.md)
 - [A very wide stripe hung the controller](bugs/wide-stripe-hangs-the-controller.md)
 - [`recover --without` failed although it had worked](bugs/without-running-nodes.md)
+- [A gateway went by an operator's word that had ended](bugs/word-outlived-a-restart.md)
 - [An operator's word held at the next blackout](bugs/word-outlived-its-blackout.md)
 - [An evicted client's write landed after the command had returned (P47)](bugs/write-after-eviction.md)
 - [A write was acknowledged on a disk that had just been deleted](bugs/write-on-a-disk-just-hidden.md)

@@ -46,6 +46,8 @@ pub struct CellClient {
     pub latency: LatencyRecorder,
     pub controllers: ControllerProxy,
     pub nodes: Nodes,
+    /// The nodes are as the leader had them at some time after this. It changes only together with the lease.
+    nodes_as_of: Cell<Instant>,
     pub distrusts_nodes: bool,
     /// These count the requests to this thread's volumes, since they were last added to the gateway's totals.
     pub counters: RefCell<Counters>,
@@ -90,6 +92,7 @@ impl CellClient {
             latency: LatencyRecorder::new(host),
             controllers: shared.controllers.clone(),
             nodes: Nodes::new(host, here),
+            nodes_as_of: Cell::default(),
             distrusts_nodes,
             hot_extents: RefCell::default(),
             counters: RefCell::default(),
@@ -158,6 +161,16 @@ impl CellClient {
     pub fn set_lease(&self, lease: Option<Lease>) {
         self.lease.set(lease);
         self.lease_changed.raise();
+    }
+
+    pub fn note_nodes_as_of(&self, time: Instant) {
+        self.nodes_as_of.set(time);
+    }
+
+    /// Returns once the nodes show all that the leader knows of them at the time of this call.
+    pub async fn catch_up_on_nodes(&self) {
+        let asked_at = self.latency.read_clock();
+        self.lease_changed.until(|| self.nodes_as_of.get() > asked_at).await;
     }
 
     pub fn add_to_totals(&self) {

@@ -114,6 +114,10 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
             node.is_excused(*piece)
                 && (outcomes[nth] == Err(Silence::DiskFailed) || !node.is_up() || node.is_unresponsive())
         };
+        if end_without(rule, &answers, is_excused).is_some() {
+            // An answer may be from a node whose restart has ended the word. The leader knew of that before the node answered.
+            ownership.cell.catch_up_on_nodes().await;
+        }
         if let Some(end) = end_without(rule, &answers, is_excused) {
             let volume = &ownership.info.name;
             tracing::warn!(volume, extent = %extent.number, "ending the log without a copy, at an operator's word");

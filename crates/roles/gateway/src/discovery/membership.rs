@@ -63,8 +63,14 @@ impl Membership {
     ) -> Self {
         let controllers = Rc::new(Controllers::new(host, addresses));
         let shared = Arc::new(SharedCell::new(id, ControllerProxy(host.share(controllers.clone()))));
-        let state =
-            CellState { shared: shared.clone(), lease: None, settings_and_space: None, nodes: None, gaps: 0 };
+        let state = CellState {
+            shared: shared.clone(),
+            lease: None,
+            settings_and_space: None,
+            nodes: None,
+            nodes_as_of: Default::default(),
+            gaps: 0,
+        };
         dispatcher.update_cell(&state);
         Self {
             host: host.clone(),

@@ -10,7 +10,7 @@ use weir_core::{CellId, ExtentId, NodeId, VolumeId};
 use weir_engine::cell::{CellClient, Lease, SharedCell};
 use weir_engine::read::{Reader, rewarm, undo_rewarming};
 use weir_engine::scheduler::Class;
-use weir_host::Task;
+use weir_host::{Instant, Task};
 use weir_wire::control::{NodeView, Renew, Settings, Space};
 
 use super::Shard;
@@ -32,6 +32,8 @@ pub struct CellState {
     pub settings_and_space: Option<(Settings, Space)>,
     /// This is `None` while the gateway is not in the cell.
     pub nodes: Option<Arc<[NodeView]>>,
+    /// When the last renewal was sent whose answer has brought or confirmed them.
+    pub nodes_as_of: Instant,
     /// How often notifications may have been lost, with a leader or from a full queue.
     pub gaps: u64,
 }
@@ -55,7 +57,8 @@ impl Shard {
         self.cells.borrow().values().map(|cell| cell.client.clone()).collect()
     }
 
-    pub fn update_cell(&self, CellState { shared, lease, settings_and_space, nodes, gaps }: CellState) {
+    pub fn update_cell(&self, state: CellState) {
+        let CellState { shared, lease, settings_and_space, nodes, nodes_as_of, gaps } = state;
         let mut cells = self.cells.borrow_mut();
         let known = cells.entry(shared.id).or_insert_with(|| {
             let client =
@@ -86,6 +89,7 @@ impl Shard {
             (Some(_), None) => cell.nodes.dismiss(),
             (None, None) => {}
         }
+        cell.note_nodes_as_of(nodes_as_of);
     }
 
     /// Adds what this shard's volumes have to say to a renewal: what has changed, or `everything`. They report their

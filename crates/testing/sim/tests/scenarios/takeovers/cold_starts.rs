@@ -116,6 +116,34 @@ fn a_word_ends_at_the_next_blackout_although_its_node_has_stayed_away() {
 }
 
 #[test]
+fn a_word_ends_at_a_restart_of_which_the_gateway_has_yet_to_hear() {
+    let cluster = Cluster::new(1, patient(7));
+    let volume = replicated(&cluster, 2, 8);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..8);
+    cluster.world.run_for(3 * SECOND);
+    let holders = cluster.first_extent_nodes();
+    let (away, back) = (holders[0], holders[1]);
+    cluster.black_out();
+    drop(guest);
+    cluster.heal_but_for(&[away, back]);
+    cluster.world.run_for(10 * SECOND);
+    let word = GoOn { gate: Gate::early(), without: names(&[away, back]).unwrap() };
+    for _ in 0..2 {
+        cluster.wait_until("the word to be taken", || cluster.ask(&word) == Recovery::Whole);
+        assert!(!is_read_within(&cluster, &volume, 1, 10 * SECOND), "it has gone on with no copy");
+    }
+
+    (0..2).for_each(|gateway| cluster.partition(Gateway(gateway), Controller(0)));
+    cluster.ensure_running(Node(back));
+    cluster.world.run_for(2 * SECOND);
+    cluster.heal_but_for(&[away]);
+    assert!(!is_read_within(&cluster, &volume, 1, 60 * SECOND), "it has gone on at a word that had ended");
+    cluster.go_on();
+    assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
+}
+
+#[test]
 fn no_word_is_advised_for_a_node_that_has_returned() {
     let (cluster, node, held, _) = black_out_with_a_plain_node_in(2, patient(12));
     assert!(!is_read_within(&cluster, &held, 1, 15 * SECOND));
