@@ -50,7 +50,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let (controller, _nodes) = (start_controller(&world, &store), start_nodes(&world));
     let ownership @ Ownership { session, volume, epoch } = Ownership::obtain(&world);
 
-    let (number, garbage, counters) = (ExtentNumber(1), Garbage(0), Default::default());
+    let (number, garbage, counters) = (ExtentNumber(1), Garbage::exactly(0), Default::default());
     let extent = ExtentId { volume, number };
     let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
     let cursor = Some(Cursor { term: weir_core::Term(1), notifications: 0, nodes: 0 });

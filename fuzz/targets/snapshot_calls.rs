@@ -51,7 +51,7 @@ async fn order(controllers: &Controllers, head: &Ownership, call: &CreateSnapsho
             break order;
         }
     };
-    let (serial, garbage) = (call.request, Garbage(0));
+    let (serial, garbage) = (call.request, Garbage::exactly(0));
     let holding = Holding::measure(info.keeping, [(FIRST, 4096)]);
     let commit = Commit {
         volume,
@@ -77,7 +77,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let (world, store) = (World::new(0), MemoryStore::default());
     let (controller, _nodes) = (start_controller(&world, &store), start_nodes(&world));
     let head @ Ownership { session, volume, epoch } = Ownership::obtain(&world);
-    let (controllers, garbage) = (Controllers::new(&world.host(), &[CONTROLLER.into()]), Garbage(0));
+    let (controllers, garbage) = (Controllers::new(&world.host(), &[CONTROLLER.into()]), Garbage::exactly(0));
     let (snapshot, child, next_cut) = world.block_on(async {
         controllers.call(&Seal { volume, epoch, lengths: vec![(FIRST, 8)], garbage }).await.unwrap();
         let cut = order(&controllers, &head, &create(2, &["v@a"])).await;
