@@ -1,6 +1,6 @@
 //! Prints what the nodes read and promote when many clones of one template boot from cold.
 //!
-//!     cargo run --release -p weir-sim --example boot_storm -- CLONES [GATEWAYS] [STRIPE|none] [WITHIN_SECONDS] [MEBIBYTES]
+//!     cargo run --release -p weir-sim --example boot_storm -- CLONES [GATEWAYS] [STRIPE|none] [WITHIN_SECONDS] [MEBIBYTES] [SEED]
 
 use std::time::Duration;
 
@@ -20,5 +20,5 @@ fn main() {
         started_within: Duration::from_secs(number(4, "0").into()),
         template_mib: number(5, "64"),
     };
-    println!("{:.2?}", trial.run(1));
+    println!("{:.2?}", trial.run(number(6, "1").into()));
 }
