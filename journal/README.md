@@ -475,6 +475,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The old tenant's guest kept a volume that had changed hands](bugs/old-tenants-guest.md)
 - [A fuzzer of NVMe hosts read zeros or older bytes, through its own fault](bugs/older-bytes-under-nvme-fuzzing.md)
 - [An abandoned write landed if its client went back to an older connection (W2)](bugs/older-connection.md)
+- [One seed judged a boot storm, which exceeds its limit at one seed in nine](bugs/one-seed-judged-a-boot-storm.md)
 - [One seed judged the reads of a flood, which vary tenfold between seeds](bugs/one-seed-judged-the-reads-of-a-flood.md)
 - [One tenant takes every connection of a gateway](bugs/one-tenant-takes-every-connection.md)
 - [One token could be given to two volumes](bugs/one-token-on-two-volumes.md)
