@@ -583,6 +583,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Hosts of a shared volume wait, or are dropped](bugs/shared-hosts-wait.md)
 - [Disks' names shifted, and the node did not start](bugs/shifted-names.md)
 - [Errors for a tenth of a second failed a restore for good](bugs/short-error-failed-a-restore.md)
+- [A small cache that shrinks for the metadata drops hot blocks](bugs/shrinking-cache-drops-hot-blocks.md)
 - [A lost block could not return once its extent had been signed](bugs/signed-beside-unsigned-formers.md)
 - [One silent cell kept the others' volumes from being attached (P52, P80)](bugs/silent-cell-stops-attaching.md)
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
