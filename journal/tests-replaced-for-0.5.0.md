@@ -63,3 +63,7 @@ That one demand has moved to `an_offer_is_kept_just_after_overwrites_of_compress
 
 `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` failed at seed 30 on [an open bug](bugs/shrinking-cache-drops-hot-blocks.md), and **is now weaker by that seed.** The other 31 keep their limit and workload.
 Seed 30 has moved to `a_cache_that_shrinks_for_the_metadata_keeps_its_hottest_blocks`, which is expected to fail. Nobody else has checked this change either.
+
+## Replaced after this comparison
+
+`a_hundred_clones_on_sixteen_gateways_read_their_template_about_once_even_if_it_is_in_copies` now judges the reads of a template in copies [at the median of five seeds](bugs/one-seed-judged-a-boot-storm.md), with the same limit. Its former only seed is among them, and still exceeds the limit. The author of the change wrote this note, and nobody else has checked it.
