@@ -4,14 +4,18 @@
 Somebody who wrote none of the changes compared 7384e329 with d9d4a1a6. **This was done by reading, and nothing was built or run.**
 The comparison covered what changed in the existing tests, the simulator, the models and the test scripts. Tests that are wholly new were read only where they succeed an old one.
 
-No numeric limit was loosened, no seed was changed, and no existing test was ignored or newly marked as expected to fail. One variant of a test was deleted.
-Two tests had their timing or their cell changed after they had failed, and the first of those hides a cost of its fix.
+Up to d9d4a1a6, no numeric limit was loosened, no seed was changed, and no existing test was ignored or newly marked as expected to fail. One variant of a test was deleted.
+Two tests had their timing or their cell changed after they had failed, and the first of those hid a cost of its fix, which an expected failure now shows.
+
+A second reader, who also wrote none of the changes, checked [those from d9d4a1a6 to 6ec1fc2d](#changed-after-the-first-comparison), again only by reading. No numeric limit was loosened there either.
+**But four more tests became weaker after they had failed, and none of the four now demands what failed.** Two were right, and the failing demand has moved to a test that is expected to fail. Two now judge speed or cost at the median of several seeds.
+Three other changes mended tests that were wrong or out of date, and those are as strict as before.
 
 ## Weaker than before
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left` | It waits 5 s before it hides the disks | An idle volume's checkpoint was due, and [is no longer acknowledged on a hidden disk](bugs/write-on-a-disk-just-hidden.md) | **Weaker, and the old test was not wrong.** It asked only that a guest's write waits. In its scene the checkpoint now uses up the time for waiting, so the write is refused. The fix is right, and the refusal is [an open bug](bugs/write-on-a-disk-just-hidden.md#what-is-open). The old timing of the two cases that wait is now kept in `a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it`, which is expected to fail |
+| `writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left` | It waits 5 s before it hides the disks | An idle volume's checkpoint was due, and [is no longer acknowledged on a hidden disk](bugs/write-on-a-disk-just-hidden.md) | **Weaker, and the old test was not wrong.** It asked only that a guest's write waits. In its scene the checkpoint now uses up the time for waiting, so the write is refused. The fix is right, and the refusal is [an open bug](bugs/write-on-a-disk-just-hidden.md#what-is-open). The old timing of the two cases that wait is now kept in `a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it`, which is expected to fail. The second reader has checked that it demands the wait, the write and the data |
 | `a_guest_that_has_left_no_longer_holds_a_backup_back` | Its nodes have 2 spindles and not 4. The limit is still 1.2 | [The ratio fell to 1.196](bugs/rollback-overtook-a-backup.md) | **Slightly weaker.** The cell was changed to meet the limit. It tests speed and no fault, and a pace that never ended would still give a ratio near 1 |
 | The seeds that lose the store together with nodes | An operator gives the word that status advises, if it names only harmed nodes | [A node that has not found its disks no longer counts as heard](bugs/unmounted-node-was-heard.md) | Weaker for a good reason: the old rule served older bytes. The checks of data are the same. But a needless wait for a harmed node now passes, except in the half of the seeds that have the word in advance |
 | `a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered` | It is no longer unaided. It demands advice for just the destroyed node, and follows it | The same | Weaker for that good reason. Its variant with the word in advance is as it was |
@@ -55,15 +59,18 @@ Two tests had their timing or their cell changed after they had failed, and the 
 
 The drivers' tests of late deletions were changed and changed back, and are as they were.
 
-## Weakened after this comparison
+## Changed after the first comparison
 
-`full_cells_of_unequally_compressed_data_keep_their_offers_and_take_overwrites` is new in this release, and its seed 4 failed on [an open bug](bugs/offer-shrinks-after-overwrites.md). **The test was right, and is now weaker.**
-It no longer demands an offer that overwrites have followed, which about half of the seeds have in their first round. It keeps its eight seeds, their workload, all other offers and all other promises.
-That one demand has moved to `an_offer_is_kept_just_after_overwrites_of_compressed_data`, which is expected to fail. The author of the change wrote this note, and nobody else has checked it.
+These are the second reader's verdicts. The measurements are the authors', and were not repeated.
 
-`a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` failed at seed 30 on [an open bug](bugs/shrinking-cache-drops-hot-blocks.md), and **is now weaker by that seed.** The other 31 keep their limit and workload.
-Seed 30 has moved to `a_cache_that_shrinks_for_the_metadata_keeps_its_hottest_blocks`, which is expected to fail. Nobody else has checked this change either.
+| Test | What changed | Was the old test wrong? | Verdict |
+|---|---|---|---|
+| `full_cells_of_unequally_compressed_data_keep_their_offers_and_take_overwrites`, which is new in this release | It no longer demands an offer that overwrites have followed, which about half of the seeds have in their first round. Its eight seeds, workload and other demands stay | No. Seed 4 found [an open bug](bugs/offer-shrinks-after-overwrites.md) | **Weaker.** The shortfall has no bound, so refusing all of such an offer would pass, although the most seen was about 5%. `an_offer_is_kept_just_after_overwrites_of_compressed_data` is expected to fail, and does so at a shortfall of any size |
+| `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` | Seed 30 is left out. The other 31 keep their limit and workload | No. That seed found [an open bug](bugs/shrinking-cache-drops-hot-blocks.md) | **Weaker by the seed that failed.** It now runs in `a_cache_that_shrinks_for_the_metadata_keeps_its_hottest_blocks`, which is expected to fail. That the bug is old was argued from the code, and not shown on 0.4.0 |
+| `a_hundred_clones_on_sixteen_gateways_read_their_template_about_once_even_if_it_is_in_copies` | The reads of a template in copies must meet the limit at three of five seeds, and not at seed 1. Promotions must meet theirs at all five, and stripes are as before | It was fragile, but not wrong. [About one seed in nine really exceeds the limit](bugs/one-seed-judged-a-boot-storm.md), for an unknown reason | **Weaker for reads, and stricter for promotions.** Seed 1 still reads 3.11 against 3.0, and two seeds may exceed the limit by any amount. The comparison of 54 seeds shows no regression. No expected failure was added for the excess |
+| `quiet_volumes_stay_quick_beside_random_floods` | The floods of 64 KiB must reach their rates at two of three seeds, and not at seed 1. The quiet volumes must meet their limit at all three | In part. It judged [a figure that varies tenfold](bugs/one-seed-judged-the-reads-of-a-flood.md) by one seed | **Weaker for the floods, and stricter for the quiet volumes.** Seed 1 still reads 38 MB/s against 40, and one seed may starve entirely. The floods' writes are judged at the median too, although they had not failed. The other floods are judged as before |
+| `signing_outlasts_a_crash_of_any_role_and_leaves_no_piece_behind`, and the other callers of `assert_every_liar_is_read_around` | Undoing a forgery changes only the bytes that are still false | Yes. [It forged true pieces](bugs/a-test-forged-what-it-meant-to-mend.md), so that two nodes lied about two copies | As strict. The forgeries, restarts, waits, seed and checks are the same |
+| The two tests of `real::usage` that fill a cell | They write noise, and not constant bytes | Yes. Constant bytes compress, so they filled the cell only if they outran its flushes | As strict. The assertions and sizes are the same |
+| `a_cluster_admits_its_own_version_and_the_next` | It runs at version 11 and not 10. A new test tries 12 and 13 in clusters of 9 and 10 | It was out of date. It demanded that a cluster of 10 refuses 12, which this release admits on purpose | As strict for the new rule. It no longer asserts what a cluster of 10 says to versions 9 to 11 |
 
-## Replaced after this comparison
-
-`a_hundred_clones_on_sixteen_gateways_read_their_template_about_once_even_if_it_is_in_copies` now judges the reads of a template in copies [at the median of five seeds](bugs/one-seed-judged-a-boot-storm.md), with the same limit. Its former only seed is among them, and still exceeds the limit. The author of the change wrote this note, and nobody else has checked it.
+The audit's start and the fuzzers of calls were also mended to fit the product, and lost no check.
