@@ -18,12 +18,24 @@ Six more tests followed. Each was made by a language model that wrote none of th
 | The fixes of moves and mirrors | f55d3587 | 7 | A volume that was deleted as its move began stayed closed for good | 28 moves, 11 changes of site and 120 renames under 47 faults, and moves across an upgrade |
 | The fixes of cold starts, keys, uses and room | 89c4ff3c and 5b947c8b | 3 | A gateway went by a word of `go-on` that had ended, and served older bytes | 1.77 million checked answers under 101 faults and 22 disasters, with three upgrades that each went back first |
 
-Three of the last sixteen came with our own fixes: [a bad sector among an import's samples](bugs/bad-sector-stopped-an-import.md), [a short error that counted as damage](bugs/short-error-failed-a-restore.md), and [going back after a revocation](bugs/going-back-after-a-revocation.md).
+Of those 37 bugs, 23 are fixed. Three of the last sixteen came with our own fixes: [a bad sector among an import's samples](bugs/bad-sector-stopped-an-import.md), [a short error that counted as damage](bugs/short-error-failed-a-restore.md), and [going back after a revocation](bugs/going-back-after-a-revocation.md).
 Seed 36 of `--snapshots` found a fourth, a flattening that never ended. **Nobody independent has tried what was mended after these tests.**
+
+## The scripts of the listed bugs
+
+The testers' scripts for the grave bugs ran on a build of 5b947c8b, without their controls, which each fix had run before. Of the 53 bugs there that have scripts, 49 passed unchanged.
+
+| The other four | Why | What was run instead |
+|---|---|---|
+| A flattening keeps a purged key, and the first copy of the authority recovers nothing | Their scripts create a volume in a cell that they have not begun, which [is now refused](bugs/creation-began-an-erased-cell.md) | Copies that differ only by `weir metadata begin` pass on 67a41523, and so do their controls. Nobody else has checked the copies |
+| A lost store before the finish deposes every leader | Its script rolls from 0.3.1, which cannot speak version 12 | It passes unchanged on b991edec, and on version 12 if it rolls from 0.4.0 |
+| Drained flash shows tenants' names | It was fixed later | It passes unchanged on 67a41523 |
+
+The script of a leader that aborts over a clone's move takes over 16 minutes, and was not run.
 
 ## What was not run
 
-- **Nothing was timed.** The costs in the files of the bugs are reasoned or counted. Those that could touch the main job are two or three `statx` calls for each of a node's commits, identifiers of volumes that have 16 bytes instead of 8, and [the counting of garbage](garbage-in-stored-bytes.md). Neither `peak` nor `real-peak` was run.
+- **The costs in the files of the bugs are reasoned or counted, and not timed.** Those that could touch the main job are two or three `statx` calls for each of a node's commits, identifiers of volumes that have 16 bytes instead of 8, and [the counting of garbage](garbage-in-stored-bytes.md). `real-peak` was not run.
 - The run at full size has [a script](where-the-time-goes.md), which was rehearsed on one machine only.
 - No random seed upgrades from version 11 to 12. Those that upgrade begin at 10. A few scenarios and the tests with real processes begin at 11.
 - No test opens a whole cluster that 0.4.0 has stored and the repository keeps. The samples of its records and of its bucket are kept.
@@ -33,7 +45,7 @@ Seed 36 of `--snapshots` found a fourth, a flattening that never ended. **Nobody
 |---|---|---|
 | `--buckets` | 1,270, from 100 | Clean, on a build from before the last changes to backups |
 | `--mixed` | 330, from 83000000 | Clean. An earlier build had failed 2 of 121 |
-| `--unequal-blocks` | 126, from 100 | Seed 146 took 0.3% less than it was offered |
+| `--unequal-blocks` | 126, from 100 | Seed 146 took 0.3% less than it was offered, which is [an open bug](bugs/offer-shrinks-after-overwrites.md) |
 
 ## Leads that nobody has followed
 
@@ -50,6 +62,7 @@ These were seen once:
 
 These come from reading:
 
+- Two uses of an operator's word [get no second check](bugs/word-outlived-a-restart.md), and a restore that loses its checkpoint may hang as copies did.
 - After a lost answer, a roll's new edition gets no copy. If it then rots, the family's room is never freed.
 - A failover just after an attachment's first NVMe host has been bound leaves an earlier NBD client connected.
 - Whether a disk's path may be checked on the node's own thread goes by the file's file system, and not the path's. A link on a share that hangs would stop the node.
