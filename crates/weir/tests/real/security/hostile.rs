@@ -203,7 +203,8 @@ fn hosts_whose_attachment_has_ended_pin_little_with_half_writes() {
             hoard.push(stream);
         }
     }
-    let grown = peak_mib(&cluster, "g0") - before;
+    // The kernel keeps the peak only roughly, so it can fall a little.
+    let grown = peak_mib(&cluster, "g0").saturating_sub(before);
     assert!(grown < 128, "{grown} MiB");
 }
 
