@@ -74,3 +74,11 @@ These are the second reader's verdicts. The measurements are the authors', and w
 | `a_cluster_admits_its_own_version_and_the_next` | It runs at version 11 and not 10. A new test tries 12 and 13 in clusters of 9 and 10 | It was out of date. It demanded that a cluster of 10 refuses 12, which this release admits on purpose | As strict for the new rule. It no longer asserts what a cluster of 10 says to versions 9 to 11 |
 
 The audit's start and the fuzzers of calls were also mended to fit the product, and lost no check.
+
+## After the second reading
+
+Nobody independent has checked these changes.
+
+- The shortfall of the unequal seeds is now bounded, at a tenth of the offer.
+- Seed 1 of the boot storm and of the random floods is kept with its old limit, in `no_boot_storm_reads_a_template_in_copies_three_times` and `a_random_flood_is_never_slow_while_the_cache_warms`. Both are expected to fail, and will need another seed when schedules shift.
+- `hosts_whose_attachment_has_ended_pin_little_with_half_writes` failed once, since the gateway's peak of memory was lower afterwards than before. A fall now counts as no growth, and the limit is the same.

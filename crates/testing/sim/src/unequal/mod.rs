@@ -70,6 +70,10 @@ pub fn run_with_unequal_blocks(seed: u64) -> Outcome {
         if round == 0 && rng.random() {
             disks.iter().for_each(|disk| overwrite_some(disk, rng));
             shortfall_blocks = offered - filler.fill(offered);
+            assert!(
+                shortfall_blocks <= offered / 10,
+                "{shortfall_blocks} of {offered} offered blocks were refused"
+            );
         } else {
             let taken = filler.fill(offered);
             assert_eq!(taken, offered, "not all the blocks that were offered were taken in round {round}");

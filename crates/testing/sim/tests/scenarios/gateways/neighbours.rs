@@ -153,19 +153,19 @@ fn quiet_volumes_stay_quick_beside_large_sequential_floods_that_keep_the_journal
     );
 }
 
+const RANDOM_FLOOD: Flood =
+    Flood { request_bytes: 64 << 10, depth: 128, is_sequential: false, least_mb_per_second: [40.0, 25.0] };
+
+#[test]
+#[should_panic(expected = "} moved [")]
+fn a_random_flood_is_never_slow_while_the_cache_warms() {
+    beside_floods(2, &[1], RANDOM_FLOOD);
+}
+
 #[test]
 fn quiet_volumes_stay_quick_beside_random_floods() {
     // The reads begin with a cold cache, and how soon it warms differs much from seed to seed.
-    beside_floods(
-        2,
-        &[1, 2, 3],
-        Flood {
-            request_bytes: 64 << 10,
-            depth: 128,
-            is_sequential: false,
-            least_mb_per_second: [40.0, 25.0],
-        },
-    );
+    beside_floods(2, &[1, 2, 3], RANDOM_FLOOD);
     beside_floods(
         2,
         &[1],

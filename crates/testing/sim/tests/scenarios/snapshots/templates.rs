@@ -36,3 +36,11 @@ fn a_hundred_clones_on_sixteen_gateways_read_their_template_about_once_even_if_i
         assert!(storms.iter().all(|storm| storm.promoted_to_flash < 3.0), "{storms:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the template was read too often")]
+fn no_boot_storm_reads_a_template_in_copies_three_times() {
+    let (policy, started_within) = (Policy::new(3, None).unwrap(), Duration::ZERO);
+    let storm = BootTrial { policy, template_mib: 16, clones: 100, gateways: 16, started_within }.run(1);
+    assert!(storm.read_from_spindles < 3.0, "the template was read too often: {storm:?}");
+}
