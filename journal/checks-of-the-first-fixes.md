@@ -33,9 +33,15 @@ The testers' scripts for the grave bugs ran on a build of 5b947c8b, without thei
 
 The script of a leader that aborts over a clone's move takes over 16 minutes, and was not run.
 
+## One run of the main job
+
+`real-peak` ran once at 0.3 of its rate, on 86858f74 without optimisation across crates, on a machine whose host withheld 5.5 cores. So its times are no measurement.
+It carried 22,351 of 22,500 op/s with no error, and healed in 29.6 s against a stated 36. **Its read p99 was 9.2 s,** and it missed every limit on latency. The run was cut off during its verification, which had found no error until then.
+7384e329 was not run beside it, so whether the machine or the fixes caused those times is not known. That comparison should come before any work on speed.
+
 ## What was not run
 
-- **The costs in the files of the bugs are reasoned or counted, and not timed.** Those that could touch the main job are two or three `statx` calls for each of a node's commits, identifiers of volumes that have 16 bytes instead of 8, and [the counting of garbage](garbage-in-stored-bytes.md). `real-peak` was not run.
+- **The costs in the files of the bugs are reasoned or counted, and not timed.** Those that could touch the main job are two or three `statx` calls for each of a node's commits, identifiers of volumes that have 16 bytes instead of 8, and [the counting of garbage](garbage-in-stored-bytes.md). `peak` was not run.
 - The run at full size has [a script](where-the-time-goes.md), which was rehearsed on one machine only.
 - No random seed upgrades from version 11 to 12. Those that upgrade begin at 10. A few scenarios and the tests with real processes begin at 11.
 - No test opens a whole cluster that 0.4.0 has stored and the repository keeps. The samples of its records and of its bucket are kept.
