@@ -63,6 +63,10 @@ Its share of slow reads goes with the same, at 0.96. The last nodes of a rebuild
 4. **Filling the flash took 13 to 18% of the spindles** at an eighth of the rate, which is more than guests' reads before the loss and more than repair after it.
 5. **A large node's own thread was 73 to 94% busy in a rebuild,** beside four idle cores. The controller's was nearly full in every phase with many writes.
 
+## The question for the next run
+
+The fixes of 0.5.0 and the hedges of 0.4.0 have never met a real network. At full size, what does each cause put on the network for an operation, and which limit does the rebuild meet first?
+
 ## Running it again
 
 The first run was driven by hand. `scripts/full_size` now has its steps and makes its table, and `python3 scripts/full_size --help` lists them. The fleet, the machines' shapes and the loads are those above: 97 machines with 580 cores.
