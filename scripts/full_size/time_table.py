@@ -14,6 +14,15 @@ from fleet import Fleet
 Record = dict[str, Any]
 IDLE, WAITING_FOR_DISKS, WITHHELD = 3, 4, 7
 COPIES = 3
+CAUSES = {
+    "guests' reads": "asked_for_clients_bytes",
+    "appends": "appended_bytes",
+    "reads of flushes and merges": "asked_for_rewriting_bytes",
+    "their outputs": "rewritten_bytes",
+    "repair's reads": "asked_for_repair_bytes",
+    "its pieces": "rebuilt_bytes",
+    "warming": "asked_for_warming_bytes",
+}
 
 
 def read_records(file: Path) -> list[Record]:
@@ -131,6 +140,8 @@ class Run:
         between_nodes = sum(rate(samples[it], "sent") for it in self.fleet.nodes) - sum(
             rate(samples[it], "received") for it in self.fleet.gateways
         )
+        by_cause = [counted.get(it, 0.0) for it in CAUSES.values()]
+        by_cause.append(sent - sum(by_cause))
         echoes = [ms for records in samples.values() for it in records for ms in it["echoes_ms"]]
         waits = {name: rate(status, "slow_reads", name) for name in status[0]["slow_reads"]}
         largest = [it for it in self.fleet.nodes if self.fleet.terabytes(it) == self.fleet.terabytes(1)]
@@ -149,6 +160,7 @@ class Run:
                     between_nodes,
                 )
             ),
+            "Of that: " + ", ".join([*CAUSES, "the rest"]): ", ".join(f"{it / operations / 1e3:.0f}" for it in by_cause),
             "Written by guests, flushed and merged, GB/s": ", ".join(
                 f"{counted[it] / 1e9:.2f}" for it in ("client_written_bytes", "flushed_bytes", "cleaned_bytes")
             ),

@@ -50,7 +50,7 @@ pub fn health_report(node: &Node) -> HealthReport {
     } else {
         (!store.is_reconciled()).then(|| "it has not caught up with the controller yet".into())
     };
-    HealthReport { not_ready_reason, figures: RoleMetrics::Node(counters(&store, &node.cache), last.load) }
+    HealthReport { not_ready_reason, figures: RoleMetrics::Node(counters(node, &store), last.load) }
 }
 
 /// Greets a controller periodically. A new connection now and then shows that the controller still accepts

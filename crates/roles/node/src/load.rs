@@ -8,7 +8,6 @@ use weir_device::{Device, Tier};
 use weir_host::Instant;
 use weir_wire::types::{ByCause, Counters, NodeLoad};
 
-use crate::cache::FlashCache;
 use crate::node::Node;
 use crate::store::Store;
 
@@ -28,15 +27,15 @@ pub struct CounterSample {
     cluster_version: ClusterVersion,
 }
 
-pub fn counters(store: &Store, cache: &FlashCache) -> Counters {
-    let (slow_written_bytes, flash_written_bytes) = store.written_bytes();
+pub fn counters(node: &Node, store: &Store) -> Counters {
+    let (cache, (slow_written_bytes, flash_written_bytes)) = (&node.cache, store.written_bytes());
     Counters {
         slow_written_bytes,
         flash_written_bytes,
         flash_hits: cache.hits.get(),
         flash_misses: cache.misses.get(),
         promoted_bytes: cache.promoted_bytes.get(),
-        ..Counters::default()
+        ..node.traffic.counters()
     }
 }
 
@@ -51,7 +50,7 @@ impl CounterSample {
             spindles: spindles.count() as u32,
             cluster_version: store.metadata_versions().cluster_version,
             at: node.host.now(),
-            counters: counters(store, &node.cache),
+            counters: counters(node, store),
             flash_busy: store.mean_busy_time(Tier::Flash),
             flash_bytes: devices
                 .iter()

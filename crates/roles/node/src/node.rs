@@ -20,6 +20,7 @@ use crate::recorder_queue::RecorderQueue;
 use crate::search::Unneeded;
 use crate::store::Store;
 use crate::streams::RecentFlows;
+use crate::traffic::Traffic;
 use crate::worker::Worker;
 
 pub struct Node {
@@ -33,6 +34,7 @@ pub struct Node {
     pub worker: Worker,
     pub announced: RefCell<Announced>,
     pub flows: RecentFlows,
+    pub traffic: Traffic,
     /// Repairs have their own queue, because other jobs get less of the disks and may run for a long time.
     pub repair_queue: JobQueue,
     pub job_queue: JobQueue,

@@ -72,4 +72,11 @@ counters! {
     flushed_bytes,
     counted_entries,
     counted_index_bytes,
+    appended_bytes,
+    rewritten_bytes,
+    rebuilt_bytes,
+    asked_for_clients_bytes,
+    asked_for_rewriting_bytes,
+    asked_for_repair_bytes,
+    asked_for_warming_bytes,
 }
