@@ -7,6 +7,7 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{Either, select};
 use weir_core::{Heat, Scheme};
 use weir_wire::node::{Class, Probe};
@@ -46,14 +47,11 @@ impl ExtentReader {
         let is_time = async {
             if self.may_hedge(first, piece_read) && self.nodes().hedges.spend(cost) {
                 piece_read.node.suspect(Probe::Read);
+            } else if piece_read.read.class == Class::Background {
+                let is_stuck = self.host().sleep(BACKGROUND_QUEUE).then(|()| self.until_stuck());
+                piece_read.node.unless_stopped(is_stuck).await;
             } else {
-                let is_stuck = async {
-                    if piece_read.read.class == Class::Background {
-                        self.host().sleep(BACKGROUND_QUEUE).await;
-                    }
-                    self.until_stuck().await;
-                };
-                select(pin!(piece_read.node.found_unresponsive()), pin!(is_stuck)).await;
+                select(pin!(piece_read.node.found_unresponsive()), pin!(self.until_stuck())).await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await

@@ -1,7 +1,6 @@
 //! Finds out, and tells the nodes, which slots of a volume's extents belong on flash.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::slot::BLOCK_BYTES;
@@ -16,9 +15,6 @@ use super::{ExtentReader, ReadOptions};
 use crate::cell::Lane;
 use crate::cell::Listening;
 use crate::extents::Location;
-
-/// Heat only saves time, so it is not waited for long.
-const HEAT_AWAITED: Duration = Duration::from_millis(100);
 
 /// When the nodes were asked about a cold extent, and which slots of its index they had on flash.
 pub(super) type IndexOnFlash = (Instant, Rc<[u32]>);
@@ -106,7 +102,7 @@ impl ExtentReader {
     }
 
     /// Returns the heat of each slot of an extent, as reported by the nodes that it is read from. The result may be
-    /// empty.
+    /// empty. What a node does not report leaves flash when it is rewritten, so a late answer is waited for.
     pub async fn heat_of_extent(&self, number: ExtentNumber) -> Vec<Heat> {
         let Some(extent) = self.extents.get(number) else { return Vec::new() };
         let places = match extent.layout.scheme() {
@@ -117,9 +113,9 @@ impl ExtentReader {
         };
         let ask = async |place: usize| {
             let piece = extent.layout.pieces()[place];
-            let node = Some(self.nodes().get(piece.node)).filter(|node| !node.is_ejected())?;
+            let node = Some(self.nodes().get(piece.node)).filter(|node| !node.has_stopped())?;
             let reply = node.call_in(Lane::Bulk, &ListHeat { piece: piece.id });
-            Some((place, self.host().timeout(HEAT_AWAITED, reply).await.ok()?.ok()?.0))
+            Some((place, node.unless_stopped(reply).await?.ok()?.0))
         };
         let mut heat = vec![Heat::COLD; extent.slots as usize];
         for (place, listed) in join_all(places.map(ask)).await.into_iter().flatten() {

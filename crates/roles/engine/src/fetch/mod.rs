@@ -176,9 +176,9 @@ impl PieceRead {
         }
     }
 
-    /// Whether the other pieces are asked first. Background work can wait for a late node.
+    /// Whether the other pieces are asked first. Background work can wait for a node that is late or has paused.
     pub fn starts_elsewhere(&self) -> bool {
-        if self.read.class == Class::Client { self.node.is_read_around() } else { self.node.is_ejected() }
+        if self.read.class == Class::Client { self.node.is_read_around() } else { self.node.has_stopped() }
     }
 
     /// A node whose queue is full is asked again, and so counts as late. To decode its piece would fill the others' too.

@@ -111,7 +111,7 @@ impl Pieces {
                 Put { piece: *piece, capacity_slots, at, last, class: Class::Background, heat, is_urgent };
             let (node, answer) = (node.clone(), node.send_slots(self.lane, &put, unit));
             async move {
-                match node.while_responsive(answer).await {
+                match node.unless_stopped(answer).await {
                     Some(Ok((Ok(()), _))) => return Ok(()),
                     Some(Err(_)) => node.lost_contact(),
                     _ => {}

@@ -20,6 +20,8 @@ pub const LONGEST_PROBE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Nor is one that the controller does not list as up.
 const PROBE_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(500);
+/// A node that is unresponsive for less than this may only have been paused, as by its hypervisor or a full link.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
 /// A journal that has been behind must pass this many probes in a row.
 const PROBES_TO_CATCH_UP: u32 = 3;
@@ -27,6 +29,8 @@ const PROBES_TO_CATCH_UP: u32 = 3;
 #[derive(Default)]
 pub struct Probes {
     of_reads: Cell<Verdict>,
+    /// When that verdict last changed.
+    concluded_at: Cell<Instant>,
     /// Whether probes of each kind are under way.
     are_running: [Cell<bool>; 2],
     /// Until then the last probe of each kind still holds, unless the node falls silent.
@@ -57,6 +61,24 @@ impl Node {
             Either::Left((answer, _)) => Some(answer),
             Either::Right(_) => None,
         }
+    }
+
+    /// Waits for `answer` unless the node [has stopped](Self::has_stopped). This is for work that no client waits for, and
+    /// that costs far more to do again than a pause does.
+    pub async fn unless_stopped<T>(self: &Rc<Self>, answer: impl Future<Output = T>) -> Option<T> {
+        let mut answer = pin!(answer);
+        loop {
+            let answered = self.while_responsive(&mut answer).await;
+            if answered.is_some() || self.has_stopped() {
+                return answered;
+            }
+        }
+    }
+
+    /// Whether it has been ejected for longer than a pause, or the controller misses it too.
+    pub fn has_stopped(&self) -> bool {
+        self.is_ejected()
+            && (!self.is_up() || self.host.now() - self.probes.concluded_at.get() >= LONGEST_PAUSE)
     }
 
     /// Returns once the node is [unresponsive](Self::is_unresponsive). Call it when an answer is late already.
@@ -120,6 +142,7 @@ impl Node {
         if verdict == before {
             return;
         }
+        self.probes.concluded_at.set(self.host.now());
         if verdict == Verdict::Away {
             tracing::info!(node = self.name(), "going around a node that does not answer in time");
         } else if before == Verdict::Away {

@@ -5,6 +5,7 @@ mod dead_links;
 mod jitter;
 mod late_nodes;
 mod overload;
+mod pauses;
 mod reports;
 mod slow_parts;
 mod stalls;
