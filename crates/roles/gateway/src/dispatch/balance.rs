@@ -1,8 +1,9 @@
 //! Decides how many shards there should be, and which volumes should move between them. Nothing here does I/O.
 //!
 //! Fewer threads batch more, and keep fewer connections, so a shard is added only when requests have begun to queue
-//! for one. A move holds a volume's requests up for some milliseconds, so busy volumes move, which takes the fewest
-//! moves.
+//! for one. A move holds a volume's requests up for some milliseconds, ends its flushes and merges, and leaves behind what
+//! it has learnt of its blocks. So busy volumes move, which takes the fewest moves, and shards are evened out only by
+//! their loads of some seconds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -35,6 +36,7 @@ const UNDERLOADED_FOR: Duration = Duration::from_secs(20);
 /// A volume that has been told to move is left alone for this long, whether or not it could. It may still go to
 /// a new shard, since that cannot pass it back and forth.
 const BETWEEN_MOVES: Duration = Duration::from_secs(5);
+const AVERAGED_OVER: Duration = Duration::from_secs(4);
 const MAX_MOVES_PER_STEP: usize = 64;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -52,6 +54,9 @@ pub struct Balancer {
     shards: usize,
     underloaded_since: Option<Instant>,
     moved_at: BTreeMap<VolumeId, Instant>,
+    /// Each volume's average load, as of the last review.
+    averages: BTreeMap<VolumeId, f32>,
+    reviewed_at: Option<Instant>,
 }
 
 impl Balancer {
@@ -62,11 +67,14 @@ impl Balancer {
             overloaded: BTreeSet::new(),
             underloaded_since: None,
             moved_at: BTreeMap::new(),
+            averages: BTreeMap::new(),
+            reviewed_at: None,
         }
     }
 
     pub fn review(&mut self, now: Instant, loads: &BTreeMap<ShardId, Load>) -> Vec<Step> {
         self.moved_at.retain(|_, at| now - *at < BETWEEN_MOVES);
+        self.update_averages(now, loads);
         let overloaded = loads.iter().filter(|(_, load)| is_overloaded(load)).map(|(&id, _)| id).collect();
         let before = std::mem::replace(&mut self.overloaded, overloaded);
         let mut by_load: Vec<_> = loads.iter().collect();
@@ -102,7 +110,7 @@ impl Balancer {
                         && giver.busy + taker.busy <= 2.0 * COMFORTABLE)
             };
             let moves = if let Some(&(&to, taker)) = by_load.front().filter(|(_, taker)| has_room(taker)) {
-                let (there, back) = self.even_out(giver, taker);
+                let (there, back) = self.even_out(&self.averaged(giver), &self.averaged(taker));
                 by_load.pop_front_if(|_| !there.is_empty());
                 vec![(there, Some(to)), (back, Some(from))]
             } else if unused_threads > 0 {
@@ -118,6 +126,26 @@ impl Balancer {
             }
         }
         steps
+    }
+
+    fn update_averages(&mut self, now: Instant, loads: &BTreeMap<ShardId, Load>) {
+        let weight = match self.reviewed_at.replace(now) {
+            Some(last) => (now - last).div_duration_f32(AVERAGED_OVER).min(1.0),
+            None => 1.0,
+        };
+        self.averages.retain(|_, average| {
+            *average *= 1.0 - weight;
+            *average > f32::EPSILON
+        });
+        for &(volume, busy) in loads.values().flat_map(|load| &load.volumes) {
+            *self.averages.entry(volume).or_default() += weight * busy;
+        }
+    }
+
+    fn averaged(&self, load: &Load) -> Load {
+        let average = |&(volume, _): &(VolumeId, f32)| Some((volume, *self.averages.get(&volume)?));
+        let volumes = Vec::from_iter(load.volumes.iter().filter_map(average));
+        Load { working: load.working, busy: volumes.iter().map(|&(_, busy)| busy).sum(), volumes }
     }
 
     /// Returns the volumes that should go from `giver` to `taker`, and those that should go the other way.
@@ -270,6 +298,23 @@ mod tests {
     #[test]
     fn with_every_thread_in_use_and_overloaded_the_busiest_still_gives_to_the_least_busy() {
         assert_eq!(steps(2, &[&[0.5, 0.3, 0.15], &[0.65]]), [moving(&[2], Some(1))]);
+    }
+
+    #[test]
+    fn threads_that_take_turns_at_being_the_busier_keep_their_volumes_until_that_lasts() {
+        let (mut balancer, even, high, low) =
+            (Balancer::new(1..=2), [0.35, 0.2, 0.1], [0.5, 0.25, 0.15], [0.2, 0.15, 0.05]);
+        let mut review = |nth: u32, shards: &[&[f32]]| {
+            balancer.review(Instant(0) + nth * Duration::from_millis(250), &loads(shards))
+        };
+        review(0, &[&even, &even]);
+        for nth in 1..100 {
+            assert_eq!(
+                review(nth, &if nth / 2 % 2 == 0 { [&high[..], &low] } else { [&low[..], &high] }),
+                []
+            );
+        }
+        assert!((100..116).any(|nth| !review(nth, &[&high, &low]).is_empty()));
     }
 
     #[test]
