@@ -482,6 +482,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After a lost store and a late mount, `go-on` must be given twice](bugs/one-word-is-not-enough.md)
 - [Another volume's empty extents took reserved room](bugs/open-extents-take-reserved-room.md)
 - [A clone showed another tenant's names (P55)](bugs/origin-of-another-tenant.md)
+- [A node's brief pause threw away a whole flush, and fills stood still](bugs/outputs-given-up-for-a-pause.md)
 - [One dead link disconnected a writer that kept to its own range](bugs/overlapping-writes-and-a-dead-link.md)
 - [An import that had been overwritten never ended](bugs/overwritten-import-never-ended.md)
 - [`--overwrite` still erased last copies](bugs/overwritten-last-copies.md)

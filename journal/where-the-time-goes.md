@@ -63,9 +63,37 @@ Its share of slow reads goes with the same, at 0.96. The last nodes of a rebuild
 4. **Filling the flash took 13 to 18% of the spindles** at an eighth of the rate, which is more than guests' reads before the loss and more than repair after it.
 5. **A large node's own thread was 73 to 94% busy in a rebuild,** beside four idle cores. The controller's was nearly full in every phase with many writes.
 
-## The question for the next run
+## The second run
 
-The fixes of 0.5.0 and the hedges of 0.4.0 have never met a real network. At full size, what does each cause put on the network for an operation, and which limit does the rebuild meet first?
+**The question.** The fixes of 0.5.0 and the hedges of 0.4.0 had never met a real network. At full size, what does each cause put on the network for an operation, and which limit does the rebuild meet first?
+
+With 9c66a668 the fill took 160 s on one set of machines and 343 s on another, where it wrote next to nothing for 85 s. Gateways read 6.2 GB/s to flush 0.46, because [each pause of a node threw a flush away](bugs/outputs-given-up-for-a-pause.md).
+Its later phases are not given. The first run's records were not fetched in time, and in the second the phases overlapped, since they had been started by the clock. This table is of that build with only the pauses mended.
+
+|  | fill | age | warm | peak | peak, rebuild | verify |
+| --- | --- | --- | --- | --- | --- | --- |
+| Half, 90% and the last, s | 55, 59, 63 | 82, 94, 107 | 36, 52, 86 | 120, 121, 121 | 25, 48, 52 | 19, 31, 42 |
+| The long tail, s | 5 | 14 | 33 | 1 | 5 | 12 |
+| The last ones, with their withheld cores | g2 0.5, g5 0.1, g7 0.6 | g3 0.9, g18 2.4, g4 1.5 | g2 0.6, g4 0.9, g18 3.2 | g5 0.5, g1 1.2, g18 4.2 | n63 0.1, n58 0.1, n4 2.7 | g5 0.3, g4 0.4, g2 1.6 |
+| Withheld cores of the median one | 0.4 | 0.3 | 0.1 | 0.4 | 0.1 | 0.1 |
+| Offered, op/s | 2,268 | 180,067 | 80,055 | 299,981 |  | 5,761 |
+| Reads at the median gateway: typical, slowest 1%, ms | 0.0, 0.0 | 872.4, 22151.2 | 3866.6, 14876.7 | 40108.0, 72351.7 |  | 9.7, 1253.4 |
+| Writes likewise | 491.5, 4849.7 | 905.2, 22544.4 | 0.0, 0.0 | 36700.2, 73400.3 |  | 0.0, 0.0 |
+| Wrong answers, and loads that did not end well | 0, 0 | 0, 0 | 0, 1 | 0, 33 |  | 0, 0 |
+| Carried, op/s | 2,158 | 137,276 | 37,807 | 176,163 | 142,314 | 4,135 |
+| The network's limit for these requests alone, op/s | 6,393 | 364,674 | 153,441 | 366,523 | 368,925 | 19,180 |
+| On the network, and its limit, GB/s | 10.7, 20.1 | 14.4, 20.1 | 8.1, 20.1 | 15.1, 20.1 | 15.0, 20.1 | 10.3, 20.1 |
+| For an operation: sent, needed, KB | 4955, 3146 | 105, 55 | 215, 131 | 86, 55 | 106, 55 | 2482, 1049 |
+| Of that: from gateways, to gateways, between nodes | 4228, 711, 13 | 61, 43, 2 | 6, 195, 14 | 46, 38, 2 | 51, 45, 10 | 395, 1863, 224 |
+| Of that: guests' reads, appends, reads of flushes and merges, their outputs, repair's reads, its pieces, warming, the rest | 0, 3247, 710, 962, 0, 0, 0, 36 | 24, 34, 19, 25, 0, 0, 0, 3 | 201, 0, 4, 4, 0, 0, 1, 4 | 28, 31, 10, 14, 0, 0, 1, 2 | 31, 30, 16, 19, 4, 0, 2, 3 | 1670, 0, 285, 384, 0, 0, 24, 119 |
+| Written by guests, flushed and merged, GB/s | 2.26, 1.32, 0.00 | 1.49, 0.96, 1.20 | 0.00, 0.01, 0.09 | 1.72, 0.66, 0.76 | 1.35, 0.63, 0.99 | 0.00, 0.10, 0.88 |
+| Decodings for a hundred reads | 0.00 | 1.24 | 12.12 | 0.63 | 1.72 | 46.64 |
+| A bare echo: typical, slowest 1%, ms | 6.0, 79.1 | 19.4, 197.1 | 7.5, 180.2 | 29.0, 208.6 | 29.9, 394.9 | 7.5, 297.9 |
+| Cores: in Weir, sending and the load, withheld, idle, % | 14, 16, 6, 64 | 21, 24, 6, 49 | 12, 16, 5, 67 | 24, 25, 8, 43 | 24, 25, 7, 44 | 11, 17, 4, 68 |
+| The largest nodes' spindles busy, % | 32 | 54 | 53 | 57 | 75 | 62 |
+| Their own thread, and the controller's, busy, % | 51, 66 | 86, 73 | 65, 16 | 93, 73 | 98, 79 | 61, 32 |
+| Slow reads waited for, % |  | queue 28, map 0, network 68, flash 1, spindle 0, retry 2, decode 1 | queue 0, map 0, network 55, flash 1, spindle 1, retry 20, decode 23 | queue 20, map 0, network 76, flash 1, spindle 0, retry 2, decode 1 | queue 32, map 0, network 60, flash 2, spindle 1, retry 3, decode 2 | queue 9, map 0, network 2, flash 0, spindle 87, retry 0, decode 1 |
+| Whole again, and as stated, s |  |  |  |  | 57, 24 |  |
 
 ## Running it again
 
