@@ -25,8 +25,16 @@ const THIN_GARBAGE_PER_INDEX: f64 = 4.0;
 /// memory, while writers wait for their room and spindles are idle.
 const OUTPUTS_PER_FLUSH: u64 = 2;
 const SHORT_FLUSH_BYTES: u64 = 16 << 20;
+/// A log is being overwritten if it has this much garbage for each live byte.
+const OVERWRITTEN_SHARE: f64 = 0.25;
 /// This is the least share of an extent that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
+
+/// Returns the live bytes from which a log that is being overwritten is flushed when the controller asks. They fall to none as
+/// the cell's room runs out, so that the shorter logs do not all begin at once.
+pub fn worthwhile_bytes(crowding: f32) -> u64 {
+    (SHORT_BYTES as f32 * (1.0 - 2.0 * crowding)) as u64
+}
 
 /// What the controller has asked to be rewritten.
 #[derive(Clone, Default)]
@@ -50,6 +58,8 @@ pub struct Outlook<'a> {
     /// Writers are waiting for room, or soon will be.
     pub is_room_short: bool,
     pub is_crowded: bool,
+    /// See [`worthwhile_bytes`].
+    pub worthwhile_bytes: u64,
     /// Room is short, or an output has found none.
     pub is_cramped: bool,
     pub room_bytes: u64,
@@ -95,8 +105,21 @@ impl Outlook<'_> {
         let urgency_of =
             |order| if self.is_brief(order) { self.urgency() } else { Urgency::ClientsAreWaiting };
         let is_asked = |it: &Kept| is_pressed(it) || (young.contains(&it.number) && !is_dying);
-        let asked = plan(&is_asked).map(|order| (order, urgency_of(order)));
+        let asked = plan(&is_asked).filter(|&order| !self.is_better_left(order));
+        let asked = asked.map(|order| (order, urgency_of(order)));
         asked.or_else(|| Some((plan(&is_due)?, self.urgency())))
+    }
+
+    /// Whether a flush would only move a few blocks that are being overwritten. The controller asks by a log's length, which
+    /// includes its garbage.
+    fn is_better_left(&self, order: Order) -> bool {
+        if self.is_at_rest || self.is_room_short || order.cause != Cause::Flush {
+            return false;
+        }
+        let log = || self.kept.iter().filter(|it| it.is_log() && !it.source.is_pinned);
+        let live_bytes = log().map(|it| it.source.live_bytes).sum::<u64>() as f64;
+        let garbage_bytes = log().map(|it| it.source.garbage_bytes).sum::<u64>() as f64;
+        garbage_bytes > OVERWRITTEN_SHARE * live_bytes && live_bytes < self.worthwhile_bytes as f64
     }
 
     /// Returns the garbage that an order frees for its cost. One that has another cause must not be passed over for good.

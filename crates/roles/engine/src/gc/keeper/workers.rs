@@ -15,7 +15,7 @@ use weir_wire::types::Worker;
 use super::{AFTER_A_FAILURE, Keeper};
 use crate::error::IoError;
 use crate::gc::accounting::{Kept, Totals};
-use crate::gc::due::{Asked, FAN_IN, MOST_RUNS, Outlook};
+use crate::gc::due::{Asked, FAN_IN, MOST_RUNS, Outlook, worthwhile_bytes};
 use crate::gc::replacing::{Gain, Job, Stop};
 use crate::gc::tidying::Tidying;
 use crate::ownership::Ownership;
@@ -92,6 +92,7 @@ impl Keeper {
             is_cramped: space.under_pressure || self.has_found_no_room.get(),
             index_bytes: Packer::capacity_for(self.accounting.cold_scheme(), 1, 0) * BLOCK_BYTES as u64,
             is_crowded: space.crowding() > 0.0,
+            worthwhile_bytes: if is_eager { 0 } else { worthwhile_bytes(space.crowding()) },
             room_bytes: space.merge_room_bytes.get().copied().unwrap_or(0),
             output_bytes: self.replacer.output_bytes(),
             cold_scheme: self.accounting.cold_scheme(),

@@ -10,6 +10,7 @@ mod many_volumes;
 mod metadata_room;
 mod mixed_data;
 mod narrowing;
+mod needless_work;
 mod promised_room;
 mod reservations;
 mod returned_nodes;
