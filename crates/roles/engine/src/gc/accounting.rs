@@ -46,6 +46,8 @@ pub struct Accounting {
     summary: RefCell<StoredSummary>,
     reported_garbage: Cell<Garbage>,
     has_reported_short_extent: Cell<bool>,
+    /// How many blocks and pages have died since the last measurement.
+    deaths: Cell<u32>,
 }
 
 /// The summary of the last checkpoint, which the map does not count.
@@ -156,6 +158,7 @@ impl Accounting {
             summary: RefCell::default(),
             reported_garbage: Cell::default(),
             has_reported_short_extent: Cell::new(false),
+            deaths: Cell::new(0),
         }
     }
 
@@ -167,6 +170,7 @@ impl Accounting {
 
     /// Notes that the map no longer refers to a block or a page, which may be known to take so many bytes in a cold extent.
     pub fn note_dead(&self, name @ Name { key, born }: Name, stored_bytes: Option<u32>) {
+        self.deaths.update(|it| it.saturating_add(1));
         let is_block = || matches!(key.subject(), Subject::Block(_));
         if let Some(home) = self.extents.cold_home_of(name) {
             self.estimates.borrow_mut().note_death(home.id.number, key, stored_bytes);
@@ -175,11 +179,17 @@ impl Accounting {
         }
     }
 
+    /// Whether enough has died since the last measurement to be worth freeing.
+    pub(super) fn is_outdated(&self) -> bool {
+        self.deaths.get() >= FLOOR_SLOTS
+    }
+
     /// Returns the extents that the version keeps, in order of rectangle, and their totals. It also brings up to date what the
     /// controller is told.
     pub(super) fn measure(&self) -> (Vec<Kept>, Totals) {
         self.estimates.borrow_mut().retain(|number| self.extents.cold(number).is_some());
         self.dead_slots.borrow_mut().retain(|number| self.extents.all().entry(number).is_some());
+        self.deaths.set(0);
         let kept = self.kept();
         let totals = self.totals(kept.iter());
         self.extents.set_garbage(self.reclaimable(totals));

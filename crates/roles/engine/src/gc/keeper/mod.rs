@@ -42,7 +42,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 /// Measuring goes through all of a volume's extents, so one with very many is measured less often, unless room is
 /// short.
 const BETWEEN_LOOKS_PER_EXTENT: Duration = Duration::from_micros(100);
-const BETWEEN_LOOKS_AT_REST: Duration = Duration::from_secs(2);
+/// Most volumes rest, or are written so seldom that a look would find what the last one did.
+const BETWEEN_LOOKS_WITHOUT_CHANGE: Duration = Duration::from_secs(2);
 const AFTER_A_FAILURE: Backoff =
     Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(1) };
 const SEALED_WITHIN: Duration = Duration::from_secs(1);
@@ -176,8 +177,11 @@ impl Keeper {
             self.log.quiesce();
         }
         let has_garbage = self.extents.garbage().most_bytes() > 0;
-        let pause =
-            if at_rest && !self.is_putting_off.get() { BETWEEN_LOOKS_AT_REST } else { Duration::ZERO };
+        let is_unchanged = match at_rest {
+            true => !self.is_putting_off.get(),
+            false => !self.accounting.is_outdated() && self.ownership.cell.space().crowding() == 0.0,
+        };
+        let pause = if is_unchanged { BETWEEN_LOOKS_WITHOUT_CHANGE } else { Duration::ZERO };
         let is_time_to_look = host.now() >= self.next_look_at.get() + pause || is_under_pressure;
         let are_entries_scarce = self.ownership.cell.space().short_extent_slots.get().is_some();
         if !self.were_entries_scarce.replace(are_entries_scarce) && are_entries_scarce {
