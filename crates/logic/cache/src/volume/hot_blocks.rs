@@ -12,6 +12,8 @@ use weir_host::Instant;
 
 /// After this long a block is fetched again, so that its node knows that it is still hot, and keeps it on flash.
 const KEPT_FOR: Duration = Duration::from_secs(60);
+/// Looking at all blocks at once would hold the thread for milliseconds.
+const EXPIRIES_PER_PASS: usize = 64;
 /// A block survives this many passes of the hand at most without being read.
 const MAX_CREDIT: u8 = 3;
 
@@ -87,11 +89,16 @@ impl<K: Copy + Eq + Hash, V> HotBlocks<K, V> {
         }
     }
 
-    /// Drops the blocks that have been kept for long enough, so an idle thread keeps none.
+    /// Drops those of the next few blocks that have been kept for long enough, so an idle thread soon keeps none.
     pub fn expire(&mut self, now: Instant) {
-        self.blocks.retain(|_, kept| now - kept.since < KEPT_FOR);
-        if self.clock.len() > self.blocks.len() {
-            self.clock.retain(|key| self.blocks.contains_key(key));
+        let most = self.most.max(self.clock.len()).div_ceil(EXPIRIES_PER_PASS);
+        for _ in 0..self.clock.len().min(most) {
+            let key = self.clock.pop_front().expect("the clock is not empty");
+            if now - self.blocks[&key].since < KEPT_FOR {
+                self.clock.push_back(key);
+            } else {
+                self.blocks.remove(&key);
+            }
         }
     }
 }
@@ -145,6 +152,16 @@ mod tests {
             assert_eq!(hits(&mut hot, 0..16), 16);
             assert!(hot.blocks.len() <= 64);
         }
+    }
+
+    #[test]
+    fn blocks_expire_a_few_at_a_time() {
+        let mut hot = HotBlocks::new(6400);
+        hits(&mut hot, 0..6400);
+        hot.expire(Instant(0) + KEPT_FOR);
+        assert_eq!(hot.blocks.len(), 6300);
+        (1..EXPIRIES_PER_PASS).for_each(|_| hot.expire(Instant(0) + KEPT_FOR));
+        assert_eq!(hot.blocks.len(), 0);
     }
 
     #[test]

@@ -23,7 +23,6 @@ const PAGE_BYTES_PER_BITMAP_BYTE: u64 = 2;
 const TICKS_PER_IDLE_CHECK: u64 = 240;
 /// A full batch of invalidations goes at once. The rest are a few slots for each node, and not worth a call in every tick.
 const TICKS_PER_INVALIDATION: u64 = 4;
-const TICKS_PER_EXPIRY: u64 = 4;
 /// This is enough to end a round, forget what was used, evict the leaves, and then evict their index pages.
 const MAX_CLOCK_STEPS: usize = 4 * STEPS_PER_ROUND;
 
@@ -39,9 +38,7 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
             routes.close_idle_links();
             routes.resources.descriptions.forget_old(host.now());
         }
-        if tick % TICKS_PER_EXPIRY == 0 {
-            routes.resources.read_cache.expire(host.now());
-        }
+        routes.resources.read_cache.expire(host.now());
         if tick % TICKS_PER_SECOND == 0 {
             cells.iter().for_each(|cell| cell.nodes.review_reach(cell.is_controller_prompt()));
             routes.all().iter().for_each(|route| route.give_back_if_cut_off());
