@@ -30,6 +30,10 @@ const MAX_NEW_SHARDS_PER_SPLIT: usize = 3;
 const COMFORTABLE: f32 = 0.52;
 /// Shards whose loads differ by less than this count as equal.
 const LEAST_DIFFERENCE: f32 = 0.15;
+/// While cores are short, shards count as less busy than they are, so that fewer are started. Requests queue for one from this
+/// load on all the same. It then shares with the shards that exist, once it has been busier than they for this long.
+const STRAINED: f32 = 0.42;
+const UNEVEN_FOR: Duration = Duration::from_secs(2);
 /// A shard is stopped once the others could have carried everything at this load, for this long.
 const UNDERLOADED: f32 = 0.38;
 const UNDERLOADED_FOR: Duration = Duration::from_secs(20);
@@ -53,6 +57,7 @@ pub struct Balancer {
     overloaded: BTreeSet<ShardId>,
     shards: usize,
     underloaded_since: Option<Instant>,
+    uneven_since: Option<Instant>,
     moved_at: BTreeMap<VolumeId, Instant>,
     /// Each volume's average load, as of the last review.
     averages: BTreeMap<VolumeId, f32>,
@@ -66,6 +71,7 @@ impl Balancer {
             threads,
             overloaded: BTreeSet::new(),
             underloaded_since: None,
+            uneven_since: None,
             moved_at: BTreeMap::new(),
             averages: BTreeMap::new(),
             reviewed_at: None,
@@ -90,6 +96,9 @@ impl Balancer {
         }
 
         let has_just_grown = loads.len() > std::mem::replace(&mut self.shards, loads.len());
+        if let Some(step) = self.share_strain(now, &by_load) {
+            return vec![step];
+        }
         let needs_relief =
             |(id, load): &(&ShardId, &Load)| is_overloaded(load) && (before.contains(id) || has_just_grown);
         let saturated =
@@ -145,13 +154,25 @@ impl Balancer {
     fn averaged(&self, load: &Load) -> Load {
         let average = |&(volume, _): &(VolumeId, f32)| Some((volume, *self.averages.get(&volume)?));
         let volumes = Vec::from_iter(load.volumes.iter().filter_map(average));
-        Load { working: load.working, busy: volumes.iter().map(|&(_, busy)| busy).sum(), volumes }
+        Load { busy: volumes.iter().map(|&(_, busy)| busy).sum(), volumes, ..*load }
+    }
+
+    /// Evens out the busiest and the least busy of the shards, which are in order of load, unless one needs prompter relief.
+    fn share_strain(&mut self, now: Instant, by_load: &[(&ShardId, &Load)]) -> Option<Step> {
+        let (&(&to, taker), &(_, giver)) = (by_load.first()?, by_load.last()?);
+        let is_uneven = giver.cores_are_short && giver.busy > STRAINED.max(taker.busy + LEAST_DIFFERENCE);
+        self.uneven_since = is_uneven.then(|| self.uneven_since.unwrap_or(now));
+        self.uneven_since.take_if(|since| now - *since >= UNEVEN_FOR && self.overloaded.is_empty())?;
+        let (giver, taker) = (self.averaged(giver), self.averaged(taker));
+        let (volumes, _) = self.pick(&giver, giver.busy - taker.busy, LEAST_DIFFERENCE / 2.0);
+        self.moved_at.extend(volumes.iter().map(|&volume| (volume, now)));
+        (!volumes.is_empty()).then_some(Step::Move { volumes, to: Some(to) })
     }
 
     /// Returns the volumes that should go from `giver` to `taker`, and those that should go the other way.
     fn even_out(&self, giver: &Load, taker: &Load) -> (Vec<VolumeId>, Vec<VolumeId>) {
         let difference = giver.busy - taker.busy;
-        let (volumes, left) = self.pick(giver, difference);
+        let (volumes, left) = self.pick(giver, difference, LEAST_DIFFERENCE);
         let exchange = if left > difference - LEAST_DIFFERENCE { self.exchange(giver, taker) } else { None };
         exchange.unwrap_or((volumes, Vec::new()))
     }
@@ -163,12 +184,11 @@ impl Balancer {
         others.filter(|(volume, _)| !self.moved_at.contains_key(volume)).collect()
     }
 
-    /// Picks volumes that would even out a `difference` in load, and returns what would be left of it.
-    fn pick(&self, giver: &Load, mut difference: f32) -> (Vec<VolumeId>, f32) {
+    /// Picks volumes that would bring a `difference` in load down to a `negligible` one, and returns what would be left of it.
+    fn pick(&self, giver: &Load, mut difference: f32, negligible: f32) -> (Vec<VolumeId>, f32) {
         let mut picked = Vec::new();
         for (volume, busy) in self.movable(giver) {
-            if difference > LEAST_DIFFERENCE && busy <= 0.75 * difference && picked.len() < MAX_MOVES_PER_STEP
-            {
+            if difference > negligible && busy <= 0.75 * difference && picked.len() < MAX_MOVES_PER_STEP {
                 difference -= 2.0 * busy;
                 picked.push(volume);
             }
@@ -179,7 +199,7 @@ impl Balancer {
     /// Where hot volumes share a shard and no other has room for one, one of them changes places with cooler volumes.
     fn exchange(&self, giver: &Load, taker: &Load) -> Option<(Vec<VolumeId>, Vec<VolumeId>)> {
         let (difference, &(hot, busy)) = (giver.busy - taker.busy, self.movable(giver).first()?);
-        let (back, left) = self.pick(taker, 2.0 * busy - difference);
+        let (back, left) = self.pick(taker, 2.0 * busy - difference, LEAST_DIFFERENCE);
         (!back.is_empty() && left < difference - LEAST_DIFFERENCE / 2.0).then_some((vec![hot], back))
     }
 }
@@ -233,7 +253,10 @@ mod tests {
     fn loads(shards: &[&[f32]]) -> BTreeMap<ShardId, Load> {
         let load = |(shard, volumes): (usize, &&[f32])| {
             let numbered = (10 * shard as u32..).map(volume).zip(volumes.iter().copied());
-            (ShardId(shard), Load { working: 0.0, busy: volumes.iter().sum(), volumes: numbered.collect() })
+            (
+                ShardId(shard),
+                Load { busy: volumes.iter().sum(), volumes: numbered.collect(), ..Load::default() },
+            )
         };
         shards.iter().enumerate().map(load).collect()
     }
@@ -290,7 +313,12 @@ mod tests {
         let mut after = loads(&[&[0.5], &[], &[0.5], &[0.5]]);
         after.insert(
             ShardId(1),
-            Load { working: 1.0, busy: 1.0, volumes: vec![(volume(1), 0.5), (volume(4), 0.5)] },
+            Load {
+                working: 1.0,
+                busy: 1.0,
+                volumes: vec![(volume(1), 0.5), (volume(4), 0.5)],
+                ..Load::default()
+            },
         );
         assert_eq!(review(&after), [moving(&[4], None)]);
     }
@@ -327,6 +355,22 @@ mod tests {
         };
         assert_eq!(steps(&[0.25, 0.25]), [moving(&[1], None)]);
         assert_eq!(steps(&[0.15, 0.15]), []);
+    }
+
+    #[test]
+    fn while_cores_are_short_a_strained_thread_shares_with_the_others_if_that_lasts_and_starts_none() {
+        let steps = |time: Duration, shards: &[&[f32]]| {
+            let (mut balancer, mut loads) = (Balancer::new(1..=4), loads(shards));
+            loads.values_mut().for_each(|load| load.cores_are_short = true);
+            balancer.review(Instant(0), &loads);
+            balancer.review(Instant(0) + time, &loads)
+        };
+        let uneven: &[&[f32]] = &[&[0.3, 0.1, 0.1, 0.04], &[0.24]];
+        assert_eq!(steps(UNEVEN_FOR, uneven), [moving(&[1, 3], Some(1))]);
+        assert_eq!(steps(UNEVEN_FOR / 2, uneven), []);
+        assert_eq!(steps(UNEVEN_FOR, &uneven[..1]), []);
+        assert_eq!(steps(UNEVEN_FOR, &[&[0.2, 0.1, 0.1], &[0.1]]), []);
+        assert_eq!(steps_after(UNEVEN_FOR, 4, uneven), []);
     }
 
     #[test]

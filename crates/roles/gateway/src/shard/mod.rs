@@ -64,6 +64,8 @@ pub struct Load {
     pub busy: f32,
     /// The share of the time in which it had work. It is above `busy` if the thread has to wait for a core.
     pub working: f32,
+    /// Whether both count for less than they are.
+    pub cores_are_short: bool,
     /// The volumes that have been used, each with its part of `busy` as estimated from its requests.
     pub volumes: Vec<(VolumeId, f32)>,
 }
@@ -100,7 +102,8 @@ impl Shard {
         let elapsed = (clocks.now - before.now).max(Duration::from_millis(1));
         let busy = (clocks.busy_time - before.busy_time).div_duration_f32(elapsed);
         let working = (clocks.working_time - before.working_time).div_duration_f32(elapsed);
-        let (busy, working) = match self.host.cores_are_short() {
+        let cores_are_short = self.host.cores_are_short();
+        let (busy, working) = match cores_are_short {
             true => {
                 (busy * BUSY_COUNTED_WHILE_CORES_ARE_SHORT, working * WORKING_COUNTED_WHILE_CORES_ARE_SHORT)
             }
@@ -109,7 +112,7 @@ impl Shard {
         let work = self.routes.take_work();
         let all_work: u64 = work.iter().map(|&(_, work)| work).sum();
         let share = |(volume, work): (VolumeId, u64)| (volume, busy * work as f32 / all_work as f32);
-        Load { busy, working, volumes: work.into_iter().map(share).collect() }
+        Load { busy, working, cores_are_short, volumes: work.into_iter().map(share).collect() }
     }
 
     /// Takes over a volume, with its clients, that another shard has given up.
