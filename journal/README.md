@@ -69,6 +69,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [uses-and-names](uses-and-names.md): one record of uses that only a goodbye, an eviction or a takeover ends, URIs with an anchor, and held names
 - [wide-ciphers](wide-ciphers.md): what TLS, XTS and signatures cost for each byte, our own loops with VAES that were not kept, and what libraries give instead
 - [wide-volumes](wide-volumes.md): memory that follows the hot blocks, and a cleaner that chased its own checkpoints
+- [winning-back-peak](winning-back-peak.md): waves of tiny flushes and uneven threads, and the slow reads that are left
 
 ## Nodes
 
@@ -491,6 +492,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A pause of the controller purged deleted volumes early](bugs/pause-purges-deleted-volumes.md)
 - [A paused client lost its connection after 90 s](bugs/paused-client-is-dropped.md)
 - [Room that could not be used counted as headroom and as free (R2)](bugs/paused-room.md)
+- [0.4.0 failed `peak`, which 0.3.1 passes](bugs/peak-was-lost.md)
 - [A purge was confirmed, and the volume then appeared](bugs/pending-names-denied.md)
 - [After one loss, pieces found no room although the headroom held (R1)](bugs/piecemeal-plans.md)
 - [A change behind a late request landed](bugs/pipelined-late-request.md)
