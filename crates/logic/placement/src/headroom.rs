@@ -323,22 +323,25 @@ impl Search<'_> {
         let slack_with = |at: usize| outside - headroom.room(at, 1) - i128::from(row[headroom.order[at]]);
 
         // All sets of this size are scored first, since the lower `found` is, the more branches are pruned.
-        let mut best = None;
-        for at in positions.clone() {
-            let score = self.lower(self.found, slack_with(at), size);
-            if score < self.found {
-                (self.found, best) = (score, Some(headroom.order[at]));
-            }
+        let Some(least_slack) = positions.clone().map(slack_with).min() else { return };
+        let score = self.lower(self.found, least_slack, size);
+        if score < self.found {
+            let ties_below = (score + 1) * self.pieces(size);
+            let best = positions.clone().find(|&at| slack_with(at) < ties_below);
+            self.found_in = set.iter().copied().chain(best.map(|at| headroom.order[at])).collect();
+            self.found = score;
         }
-        if let Some(domain) = best {
-            self.found_in = set.iter().copied().chain([domain]).collect();
-        }
+        // A set with this much slack stays above all that has been found, even if the freest domains that are left join it.
+        let safe_slack = (1..=(self.depth - size).min(positions.len() - 1))
+            .map(|added| self.found * self.pieces(size + added) + headroom.room(first + 1, added))
+            .max();
+        let Some(safe_slack) = safe_slack.filter(|&slack| least_slack < slack) else { return };
         let is_deep = self.depth >= DEEP_FROM;
         if is_deep && let Some(&member) = set.first() {
             at_least = at_least.max(self.bound_by_spreading(set, first, outside - i128::from(row[member])));
         }
         let is_free = is_deep && set.is_empty();
-        for at in positions.clone() {
+        for at in positions.clone().filter(|&at| slack_with(at) < safe_slack) {
             let more = (self.depth - size).min(positions.end - at - 1);
             let slack = slack_with(at);
             let bound = (1..=more).fold(self.found, |bound, added| {
@@ -376,11 +379,16 @@ impl Search<'_> {
 
     /// The lesser of `score`, and the score of a set of `size` domains with `slack`.
     fn lower(&self, score: i128, slack: i128, size: usize) -> i128 {
-        let pieces = match self.goal {
+        let pieces = self.pieces(size);
+        if slack < score * pieces { slack.div_euclid(pieces) } else { score }
+    }
+
+    /// Returns what the slack of a set of `size` domains is divided by, to give its score.
+    fn pieces(&self, size: usize) -> i128 {
+        match self.goal {
             Goal::Slack => 1,
             Goal::Level => (self.depth - size + 1) as i128,
-        };
-        if slack < score * pieces { slack.div_euclid(pieces) } else { score }
+        }
     }
 
     /// Returns the bound above which a branch is skipped. Among equal nodes a great many sets nearly tie for
