@@ -172,6 +172,12 @@ impl VersionTree {
         self.kept_span_of(extent).map(|(_, keeper)| keeper)
     }
 
+    /// Returns the version that keeps all extents of this creator, if one does.
+    pub fn keeper_of_all(&self, creator: VolumeId) -> Option<VolumeId> {
+        let &(until, keeper) = self.keepers.get(&ExtentId { volume: creator, number: ExtentNumber(0) })?;
+        (until == ExtentNumber::END).then_some(keeper)
+    }
+
     /// This is a quicker [`Self::keeper_of`], for many extents that are asked about in order.
     pub fn keepers_in_order(&self) -> impl FnMut(ExtentId) -> Option<VolumeId> {
         let mut last = None::<(ExtentSpan, VolumeId)>;

@@ -7,8 +7,10 @@
 //! of, and are told to release those that no volume with such a promise can read.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use weir_commands::volumes::{OnFlash, SetFlashClass};
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
@@ -20,6 +22,7 @@ use weir_wire::types::{NodeState, VolumeInfo};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::extents::anchor_of;
 use crate::space::Sum;
 
 /// A node's journal leaves its cache at least this share of its flash.
@@ -34,7 +37,7 @@ const MAX_ASKED_AT_ONCE: usize = 256;
 /// A node's heartbeats name fewer between two looks.
 const MAX_JUDGED_PIECES: usize = 4 * CachedPieces::MAX_PIECES;
 
-type ByVolume = BTreeMap<VolumeId, u64>;
+type ByVolume = FxHashMap<VolumeId, u64>;
 
 #[derive(Default)]
 pub(super) struct FlashUse {
@@ -66,9 +69,11 @@ impl FlashUse {
     fn end_round(&mut self, node: NodeId, round: ByVolume) {
         round.iter().for_each(|(&id, bytes)| *self.cached_bytes.entry(id).or_default() += bytes);
         for (id, bytes) in std::mem::replace(&mut self.by_node.entry(node).or_default().last_round, round) {
-            self.cached_bytes.entry(id).and_modify(|sum| *sum -= bytes);
-            if self.cached_bytes.get(&id) == Some(&0) {
-                self.cached_bytes.remove(&id);
+            if let Entry::Occupied(mut sum) = self.cached_bytes.entry(id) {
+                *sum.get_mut() -= bytes;
+                if *sum.get() == 0 {
+                    sum.remove();
+                }
             }
         }
     }
@@ -165,16 +170,20 @@ impl ControllerState {
         } else if *from != counts.next {
             return;
         }
-        let anchor_of = |piece| {
+        let extent_of = |piece| {
             // A substitute has slots of other nodes' pieces.
-            let held = |holder| self.nodes[holder].pieces.get(&piece);
-            let extent = *held(node).or_else(|| held(self.nodes.holder_of(piece)?))?;
-            self.extents.contains_key(&extent).then(|| self.extents.anchor_of(extent))
+            let held = |holder| self.nodes[holder].pieces.get(&piece).copied();
+            held(node).or_else(|| held(self.nodes.holder_of(piece)?))
         };
+        let anchor_of = |id| self.extents.get(&id).map(|extent| anchor_of(id, extent));
+        let tree = self.versions.tree();
+        // To look an extent up takes longer than all the rest, and most volumes have no snapshot.
+        let keeper_of =
+            |id: ExtentId| tree.keeper_of_all(id.volume).or_else(|| tree.keeper_of(anchor_of(id)?));
         let kept = kept.iter().take(MAX_JUDGED_PIECES.saturating_sub(counts.kept.len()));
-        counts.kept.extend(kept.filter_map(|&piece| Some((piece, anchor_of(piece)?))));
+        counts.kept.extend(kept.filter_map(|&piece| Some((piece, anchor_of(extent_of(piece)?)?))));
         for &(piece, slots) in slots.iter().take(CachedPieces::MAX_PIECES) {
-            if let Some(keeper) = anchor_of(piece).and_then(|anchor| self.versions.tree().keeper_of(anchor)) {
+            if let Some(keeper) = extent_of(piece).and_then(keeper_of) {
                 let sum = counts.so_far.entry(keeper).or_default();
                 *sum = (*sum + bytes_of(slots)).min(bytes_of(u32::MAX));
             }
@@ -248,7 +257,7 @@ impl ControllerState {
         let is_gone =
             |id: &NodeId| !self.nodes.iter().any(|(it, node)| it == *id && node.state != NodeState::Lost);
         for node in Vec::from_iter(self.flash.by_node.keys().copied().filter(is_gone)) {
-            self.flash.end_round(node, ByVolume::new());
+            self.flash.end_round(node, ByVolume::default());
             self.flash.by_node.remove(&node);
         }
         self.release_what_is_not_promised();
