@@ -30,7 +30,7 @@ use crate::space::{SpaceAccounts, gain_bytes};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// A round takes the next so many versions, which is a few milliseconds of work.
-const VERSIONS_PER_ROUND: usize = 4096;
+const VERSIONS_PER_ROUND: usize = 1024;
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A log that adopters make no headway with, as when it has lost slots, is offered ever more seldom.
 const BETWEEN_OFFERS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(600));
