@@ -13,7 +13,7 @@ use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, Lineage, NodeId
 use weir_format::extent::Key;
 use weir_format::runs::Rectangle;
 use weir_wire::node::log_end::SPARE;
-use weir_wire::types::{Extent, ExtentState};
+use weir_wire::types::{Cold, Extent, ExtentState, Worker};
 
 pub use crate::records::anchor_of;
 
@@ -26,6 +26,9 @@ pub struct Extents {
     open: BTreeSet<ExtentId>,
     /// The cold extents that are open. They are in neither of the above.
     outputs: BTreeSet<ExtentId>,
+    /// The same, after the versions whose owners write them.
+    outputs_by_writer: BTreeSet<(VolumeId, ExtentId)>,
+    merge_pieces: u64,
     raw_bytes: u64,
     open_raw_bytes: u64,
     clear_slots: u64,
@@ -232,6 +235,18 @@ impl Extents {
         self.outputs.iter().map(|&id| (id, &self.all[&id]))
     }
 
+    /// Returns the open outputs that the owners of this version have asked for.
+    pub fn outputs_by(&self, writer: VolumeId) -> impl Iterator<Item = (ExtentId, &Extent)> {
+        let first = (writer, ExtentId { volume: VolumeId::default(), number: ExtentNumber(0) });
+        let own = self.outputs_by_writer.range(first..).take_while(move |(of, _)| *of == writer);
+        own.map(|&(_, id)| (id, &self.all[&id]))
+    }
+
+    /// Counts the pieces of the open outputs that are not flushes.
+    pub fn merge_pieces(&self) -> u64 {
+        self.merge_pieces
+    }
+
     pub fn after(&self, last: Option<ExtentId>) -> impl Iterator<Item = (&ExtentId, &Extent)> {
         self.all.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
     }
@@ -275,6 +290,9 @@ impl Extents {
         let extent = self.all.remove(&id).expect("the extent exists");
         self.open.remove(&id);
         self.outputs.remove(&id);
+        if let Some(&Cold::Writing { volume, .. }) = extent.cold.get() {
+            self.outputs_by_writer.remove(&(volume, id));
+        }
         self.cold.remove(&(anchor_of(id, &extent), id.number));
         self.count(&extent, |total, amount| *total -= amount);
         extent
@@ -288,6 +306,9 @@ impl Extents {
     }
 
     fn index(&mut self, id: ExtentId, extent: &Extent) {
+        if let Some(&Cold::Writing { volume, .. }) = extent.cold.get() {
+            self.outputs_by_writer.insert((volume, id));
+        }
         match (id.number.is_cold(), is_open(extent)) {
             (true, true) => _ = self.outputs.insert(id),
             (true, false) => _ = self.cold.insert((anchor_of(id, extent), id.number), extent.rectangle()),
@@ -305,6 +326,9 @@ impl Extents {
         change(&mut totals.piece_bytes, piece_bytes(extent));
         if is_open(extent) && !is_output(extent) {
             change(&mut self.open_raw_bytes, raw_bytes);
+        }
+        if matches!(extent.cold.get(), Some(Cold::Writing { worker, .. }) if *worker != Worker::FLUSHER) {
+            change(&mut self.merge_pieces, extent.layout.pieces().len() as u64);
         }
     }
 

@@ -27,9 +27,9 @@ impl ControllerState {
         }
         self.volumes.set_garbage(volume, call.garbage);
         let wait = |state: &Self| Ok(Opened::Wait { space: state.space.summary() });
-        let earlier = self.extents.outputs().find_map(|(id, extent)| match extent.cold.get() {
-            Some(&Cold::Writing { volume: of, epoch: in_epoch, worker: by, serial })
-                if (of, in_epoch, by) == (volume, epoch, worker) =>
+        let earlier = self.extents.outputs_by(volume).find_map(|(id, extent)| match extent.cold.get() {
+            Some(&Cold::Writing { epoch: in_epoch, worker: by, serial, .. })
+                if (in_epoch, by) == (epoch, worker) =>
             {
                 Some((id, serial))
             }
@@ -99,7 +99,6 @@ impl ControllerState {
         {
             return None;
         }
-        let of_merges = self.extents.outputs().filter(|(_, it)| worker_of(it) != Some(Worker::FLUSHER));
         Some(MergeLoad {
             spindles: self
                 .nodes
@@ -107,7 +106,7 @@ impl ControllerState {
                 .filter(|(_, node)| node.is_up())
                 .map(|(_, node)| node.spindles())
                 .sum(),
-            open_pieces: of_merges.map(|(_, it)| it.layout.pieces().len()).sum(),
+            open_pieces: self.extents.merge_pieces() as usize,
             is_affordable: self.space.can_afford_output(policy, call.slots),
             width: self.space.cold_scheme(policy).width(),
         })
