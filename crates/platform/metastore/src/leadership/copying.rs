@@ -19,35 +19,51 @@ const RECENT_WEIGHT: u64 = 1 << 20;
 const SKIPPED_TERMS: u64 = 1 << 10;
 const RECORDS_PER_REPORT: usize = 4096;
 
-/// The last batches of the term, each with the version that it follows.
+/// The last batches of the term.
 #[derive(Default)]
 pub(super) struct RecentBatches {
-    batches: VecDeque<(MetadataVersion, Vec<u8>)>,
+    batches: VecDeque<RecentBatch>,
     weight: u64,
+}
+
+struct RecentBatch {
+    follows: MetadataVersion,
+    changes: Vec<u8>,
+    /// The changes as every recorder gets them, and the edition of the seal that has hidden their secrets.
+    hidden: Option<(u64, Vec<u8>)>,
+}
+
+impl RecentBatch {
+    fn hidden_by(&mut self, seal: &dyn Seal) -> &[u8] {
+        self.hidden.take_if(|(edition, _)| *edition != seal.edition());
+        let hide = || {
+            let (mut rest, mut hidden) = (&self.changes[..], Vec::new());
+            while let Some(change) = codec::pop_change(&mut rest) {
+                push_hidden(&mut hidden, seal, change);
+            }
+            (seal.edition(), hidden)
+        };
+        &self.hidden.get_or_insert_with(hide).1
+    }
 }
 
 impl RecentBatches {
     pub fn push(&mut self, follows: MetadataVersion, batch: Vec<u8>) {
         while self.weight > RECENT_WEIGHT
-            && let Some((_, oldest)) = self.batches.pop_front()
+            && let Some(oldest) = self.batches.pop_front()
         {
-            self.weight -= log::weight(&oldest);
+            self.weight -= log::weight(&oldest.changes);
         }
         self.weight += log::weight(&batch);
-        self.batches.push_back((follows, batch));
+        self.batches.push_back(RecentBatch { follows, changes: batch, hidden: None });
     }
 
     /// Returns whether it has all the batches since `version`. If not, it adds nothing.
-    fn push_since(&self, version: MetadataVersion, seal: &dyn Seal, changes: &mut Vec<u8>) -> bool {
-        let Some(first) = self.batches.iter().rposition(|(follows, _)| *follows == version) else {
+    fn push_since(&mut self, version: MetadataVersion, seal: &dyn Seal, changes: &mut Vec<u8>) -> bool {
+        let Some(first) = self.batches.iter().rposition(|batch| batch.follows == version) else {
             return false;
         };
-        for (_, batch) in self.batches.range(first..) {
-            let mut rest = &batch[..];
-            while let Some(change) = codec::pop_change(&mut rest) {
-                push_hidden(changes, seal, change);
-            }
-        }
+        self.batches.range_mut(first..).for_each(|batch| changes.extend_from_slice(batch.hidden_by(seal)));
         true
     }
 }
@@ -68,7 +84,7 @@ impl Leadership {
         if version.term_nonce != latest.term_nonce {
             push_terms(&mut changes, term.term, &term.term_history);
         }
-        if !term.recent.borrow().push_since(version, seal, &mut changes) {
+        if !term.recent.borrow_mut().push_since(version, seal, &mut changes) {
             let mut cursor = Cursor { metadata_version: version, weight: 0 };
             cursor.replay(&term.store, latest, |change| push_hidden(&mut changes, seal, change)).await?;
         }
