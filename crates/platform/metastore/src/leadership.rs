@@ -79,8 +79,11 @@ struct LeaderTerm {
 
     /// The changes that will make up the next batch.
     queue: RefCell<Vec<u8>>,
-    /// Whether anyone waits for the next round.
-    wanted: Cell<bool>,
+    /// When the next round should begin, if anyone waits for it.
+    wanted_at: Cell<Option<Instant>>,
+    last_began: Cell<Instant>,
+    /// Whoever asks for a round now lets it begin this long after the last.
+    patience: Cell<Duration>,
     want: Signal,
     /// Whether a caller of the leader waits for it. The leader's own writes do not show that anyone reaches it.
     in_demand: Cell<bool>,
@@ -119,7 +122,9 @@ impl Leadership {
             over: Cell::new(false),
             ended: Signal::default(),
             queue: RefCell::default(),
-            wanted: Cell::new(false),
+            wanted_at: Cell::new(None),
+            last_began: Cell::new(store.host.now()),
+            patience: Cell::default(),
             want: Signal::default(),
             in_demand: Cell::new(false),
             rounds_begun: Cell::new(0),
@@ -200,6 +205,15 @@ impl Leadership {
         }
     }
 
+    /// Lets the round that `step` asks for begin up to `patience` after the last, so that more changes share its cost.
+    /// Anybody else who asks for it has it begin at once.
+    pub fn with_patience<T>(&self, patience: Duration, step: impl FnOnce() -> T) -> T {
+        let usual = self.0.leader_term.patience.replace(patience);
+        let result = step();
+        self.0.leader_term.patience.set(usual);
+        result
+    }
+
     /// Waits until all that was queued before the call is durable.
     ///
     /// Even with nothing queued, it waits while the store is out of reach. Peers then look for another
@@ -276,8 +290,11 @@ impl LeaderTerm {
     }
 
     fn ask_for_round(&self) -> u64 {
-        self.wanted.set(true);
-        self.want.raise();
+        let at = self.last_began.get() + self.patience.get();
+        if self.wanted_at.get().is_none_or(|wanted_at| at < wanted_at) {
+            self.wanted_at.set(Some(at));
+            self.want.raise();
+        }
         self.rounds_begun.get() + 1
     }
 
@@ -290,9 +307,8 @@ impl LeaderTerm {
 
     async fn run_rounds(&self, mut head: Head) -> Result<Infallible, WriteError> {
         let (host, mut under_way) = (&self.store.host, FuturesOrdered::new());
-        let mut last_began = host.now();
         loop {
-            let due = pin!(self.until_round_is_due(under_way.len(), last_began));
+            let due = pin!(self.until_round_is_due(under_way.len()));
             let next_end =
                 async { if under_way.is_empty() { pending().await } else { under_way.next().await } };
             let ended = match select(pin!(next_end), due).await {
@@ -303,20 +319,31 @@ impl LeaderTerm {
                 self.waiting_since.set((!under_way.is_empty()).then(|| host.now()));
                 self.end_round(ended?);
             } else {
-                last_began = host.now();
-                self.waiting_since.set(self.waiting_since.get().or(Some(last_began)));
+                self.last_began.set(host.now());
+                self.waiting_since.set(self.waiting_since.get().or(Some(self.last_began.get())));
                 under_way.push_back(self.begin_round(&mut head));
             }
         }
     }
 
-    async fn until_round_is_due(&self, under_way: usize, last_began: Instant) {
-        let (host, wanted) = (&self.store.host, self.want.until(|| self.wanted.get()));
+    async fn until_wanted(&self) {
+        let host = &self.store.host;
+        loop {
+            let at = self.want.until_some(|| self.wanted_at.get()).await;
+            let (now, is_hurried) = (host.now(), self.want.until(|| self.wanted_at.get() != Some(at)));
+            if at <= now || host.timeout(at - now, is_hurried).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn until_round_is_due(&self, under_way: usize) {
+        let (host, wanted) = (&self.store.host, self.until_wanted());
         match (under_way, self.store.is_shared()) {
             (0, true) => _ = host.timeout(HEARTBEAT, wanted).await,
             (0, false) => wanted.await,
             (1..MAX_ROUNDS_UNDER_WAY, true) => {
-                host.sleep_until(last_began + BETWEEN_ROUNDS).await;
+                host.sleep_until(self.last_began.get() + BETWEEN_ROUNDS).await;
                 match under_way < HEARTBEAT_WITH_FEWER_THAN {
                     true => _ = host.timeout(HEARTBEAT - BETWEEN_ROUNDS, wanted).await,
                     false => wanted.await,
@@ -330,7 +357,7 @@ impl LeaderTerm {
     fn begin_round(&self, head: &mut Head) -> impl Future<Output = Result<EndedRound, WriteError>> + use<'_> {
         let number = self.rounds_begun.get() + 1;
         self.rounds_begun.set(number);
-        self.wanted.set(false);
+        self.wanted_at.set(None);
         let (batch, served) = (self.queue.take(), head.served + u64::from(self.in_demand.take()));
         let from = head.metadata_version;
         let mut swap = |(metadata_version, rest)| {

@@ -66,6 +66,8 @@ pub struct Context {
     /// This stands for the term in what gateways echo. Its number would not do, since a store that goes back gives that out again.
     pub term_identity: Term,
     pub now: Instant,
+    /// For how long work that no client waits for may gather.
+    pub patience: Duration,
     /// How far the store is known to have come.
     pub metadata_version: MetadataVersion,
     pub rng: SmallRng,
@@ -104,6 +106,7 @@ impl Context {
             term,
             term_identity: Term(metadata_version.term_nonce.0),
             now,
+            patience: Duration::ZERO,
             metadata_version,
             rng,
             secrets: None,

@@ -4,3 +4,4 @@ mod cell;
 mod chaos;
 mod failover;
 mod history;
+mod sharing;

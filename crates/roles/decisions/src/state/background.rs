@@ -18,10 +18,18 @@ use crate::membership::PieceFault;
 use crate::space::Backlog;
 
 impl ControllerState {
+    /// This is for the frequent steps. What they leave undone is started by a later one, or by the next tick.
+    pub(super) fn dispatch_unless_just_done(&mut self) {
+        if self.cx.now - self.dispatched_at >= self.cx.patience {
+            self.dispatch();
+        }
+    }
+
     /// Starts whatever has become possible. When nothing has, this costs one look at each node.
     ///
     /// Every tick calls it. The steps that usually make more work possible call it too, so that it need not wait.
     pub(super) fn dispatch(&mut self) {
+        self.dispatched_at = self.cx.now;
         self.with_repairs(|repairs, env| repairs.plan_repairs(env));
         self.update_admission();
         self.nodes.start_inventories(&mut self.cx, &self.cell);

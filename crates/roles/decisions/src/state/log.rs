@@ -142,7 +142,7 @@ impl ControllerState {
         if has_deleted {
             self.volumes.save_volume(&mut self.cx, volume);
         }
-        self.dispatch();
+        self.dispatch_unless_just_done();
         Ok(())
     }
 
@@ -200,7 +200,7 @@ impl ControllerState {
             self.space.end_reserve_grant(volume);
         }
         self.volumes.save_volume(&mut self.cx, volume);
-        self.dispatch();
+        self.dispatch_unless_just_done();
         Ok(())
     }
 

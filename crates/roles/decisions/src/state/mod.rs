@@ -28,6 +28,7 @@ mod new_policy;
 mod nodes;
 mod nvme_hosts;
 mod outputs;
+mod patience;
 mod policy_check;
 mod recorders;
 mod recovery;
@@ -135,6 +136,8 @@ pub struct ControllerState {
     shipping: shipping::Shipping,
     policy_check: Option<LongCheck>,
 
+    dispatched_at: Instant,
+    feigns_crowd: bool,
     jobs: Jobs,
     failing_jobs: Outage,
     repairs: Repairs,
@@ -221,6 +224,8 @@ impl ControllerState {
             keys_ticket: None,
             space,
             policy_check: None,
+            dispatched_at: now,
+            feigns_crowd: false,
             jobs: Jobs::default(),
             failing_jobs: Outage::default(),
             repairs: Repairs::with_disputes(records.disputes.into_keys().collect()),
@@ -263,6 +268,7 @@ impl ControllerState {
     }
 
     pub fn tick(&mut self) {
+        self.review_patience();
         self.with_repairs(|repairs, env| repairs.go_on_rechecking(env));
         self.rewrites.unsorted.begin_tick();
         self.give_up_unanswered_refits();

@@ -217,7 +217,7 @@ impl ControllerState {
         let Some(faulty) = faulty else { return self.space.retry_batch(self.cx.now, id) };
         self.space.confirm_batch(id, batch);
         faulty.into_iter().for_each(|piece| self.mark_faulty(id, piece, PieceFault::Missing));
-        self.dispatch();
+        self.dispatch_unless_just_done();
     }
 
     fn follow_node_change(&mut self, id: NodeId, change: NodeChange) {

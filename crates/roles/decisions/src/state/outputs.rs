@@ -184,7 +184,7 @@ impl ControllerState {
         if is_finished {
             self.space.end_reserve_grant(volume);
         }
-        self.dispatch();
+        self.dispatch_unless_just_done();
         Ok(Ok(output))
     }
 

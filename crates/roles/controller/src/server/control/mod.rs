@@ -35,6 +35,28 @@ const HOLD_MEETING: Duration = Duration::from_millis(250);
 
 pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
     let Some(call) = authorization::authorize(dispatcher, call) else { return };
+    let leader = dispatcher.leader.borrow().clone();
+    match leader.filter(|_| can_wait(&call)) {
+        Some(leader) => leader.patiently(|| take(dispatcher, call, payload)),
+        None => take(dispatcher, call, payload),
+    }
+}
+
+/// Whether it is one of the frequent calls that no client waits for.
+fn can_wait(call: &ControlCall) -> bool {
+    match call {
+        ControlCall::Open(open, _) => open.waiting_slots == 0,
+        ControlCall::Renew(..)
+        | ControlCall::Seal(..)
+        | ControlCall::Commit(..)
+        | ControlCall::OpenOutput(..)
+        | ControlCall::DropOutput(..)
+        | ControlCall::Replace(..) => true,
+        _ => false,
+    }
+}
+
+fn take(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
     match call {
         ControlCall::Ping(_, to) => dispatcher.answer(to, |_| ready(Ok(()))),
         ControlCall::ReportExpiries(call, to) => dispatcher.answer(to, |leader| {

@@ -14,6 +14,7 @@ mod interrupted_commands;
 mod keys;
 mod late_witnesses;
 mod look_alikes;
+mod many_logs;
 pub mod recovery;
 mod restored_leaves;
 pub mod restores;
