@@ -14,7 +14,7 @@ pub enum Mode {
 }
 
 /// A scheme in use, whose free bytes other placements must protect.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProtectedScheme {
     pub scheme: Scheme,
     /// Its free bytes may be lowered only this far, even while a piece moves and so takes room twice.

@@ -43,6 +43,7 @@ mod sharing;
 mod sums;
 mod swelling;
 mod turns;
+mod vain_searches;
 mod withdrawals;
 
 use std::collections::BTreeMap;
@@ -82,6 +83,7 @@ pub struct SpaceAccounts {
     piece_ids: PieceIds,
     /// New pieces are kept off these nodes, where that costs no room.
     late_nodes: Vec<NodeId>,
+    vain_searches: vain_searches::VainSearches,
     /// No piece below this is deleted or sealed, until the restore is finished.
     kept_below: PieceId,
     /// A piece below this that the store has not issued is from changes that were never saved.
@@ -145,6 +147,7 @@ impl SpaceAccounts {
             piece_ids,
             kept_below,
             unsaved_below: None,
+            vain_searches: Default::default(),
             pending_frees: Vec::new(),
             building_bytes: 0,
             long_trial: None,

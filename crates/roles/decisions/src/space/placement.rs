@@ -355,6 +355,20 @@ impl SpaceAccounts {
     fn place(
         &self,
         cx: &mut Context,
+        cell: (&Membership, &Volumes),
+        scheme: Scheme,
+        slots: u32,
+        open: &Open,
+        limits: &Limits,
+    ) -> Option<Placement> {
+        let wanted = (scheme, slot::piece_bytes(scheme.piece_slots(slots)), limits);
+        self.vain_searches
+            .unless_repeated(cx, wanted, |cx| self.search(cx, cell, scheme, slots, open, limits))
+    }
+
+    fn search(
+        &self,
+        cx: &mut Context,
         (nodes, volumes): (&Membership, &Volumes),
         scheme: Scheme,
         slots: u32,

@@ -32,6 +32,7 @@ const IDLE_GRANT: Duration = Duration::from_secs(1);
 const MOST_EXTENTS_FOR_MAPS: u64 = 4;
 
 /// What a new extent may take.
+#[derive(Clone, PartialEq, Eq)]
 pub struct Limits {
     pub mode: Mode,
     pub protected: Vec<ProtectedScheme>,
