@@ -34,6 +34,7 @@ mod salvage;
 mod schedule;
 mod scrub;
 mod squeezing;
+mod stragglers;
 mod surveys;
 mod unsorted;
 mod verification;

@@ -94,6 +94,7 @@ impl Repairs {
             // Planning takes longer the more extents there are, and must not become all that the controller does.
             self.next_review = env.cx.now + REVIEW_EVERY * (1 + self.unplaceable.len() as u32 / 10_000);
             self.retry_unplaceable();
+            self.relieve_stragglers(env);
         }
         if env.cx.now >= self.next_reminder {
             self.next_reminder = env.cx.now + REVIEW_EVERY;

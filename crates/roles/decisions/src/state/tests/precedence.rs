@@ -2,7 +2,9 @@
 
 use std::mem::take;
 
+use weir_core::compat::Added;
 use weir_core::{NodeId, PieceId};
+use weir_wire::control::Renew;
 use weir_wire::node::{Build, JobError};
 use weir_wire::types::Extent;
 
@@ -12,6 +14,38 @@ use super::rig::*;
 fn a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound() {
     // A whole extent of two copies has as little to spare as the degraded one.
     [2, 3].into_iter().for_each(lose_a_piece_while_draining);
+}
+
+#[test]
+fn a_slow_worker_that_gateways_find_late_keeps_only_the_repairs_that_it_has_begun() {
+    let tenths = [true, false].map(tenths_of_a_second_to_heal_beside_a_slow_worker);
+    assert!(tenths[0] <= 100 && tenths[1] >= 300, "{tenths:?}");
+}
+
+/// Its jobs take five seconds, and its share is several times as many as it runs at once.
+fn tenths_of_a_second_to_heal_beside_a_slow_worker(is_late: bool) -> u32 {
+    let mut rig = Rig::new(&[1024; 12]);
+    let (session, owned) = rig.attach(copies(2));
+    rig.write(owned, 2200);
+    rig.hold_builds = true;
+    rig.kill(0);
+    while rig.builds.is_empty() {
+        rig.run(0.1);
+    }
+    let (slow, mut tenths) = (NodeId(1), 0);
+    while rig.cell.status().degraded_bytes > 0 {
+        tenths += 1;
+        let late_nodes = Added::always(Vec::from_iter(is_late.then_some(slow)));
+        rig.cell.renew(Renew { late_nodes, ..rig.renewal_call(session) }).unwrap();
+        let ended = rig.builds.extract_if(.., |(worker, ..)| *worker != slow || tenths % 50 == 0);
+        for (worker, job, build) in Vec::from_iter(ended) {
+            let outcome = rig.build(worker, &build);
+            rig.cell.job_ended(job, outcome);
+        }
+        rig.run(0.1);
+    }
+    assert_eq!(rig.cell.space.deficit_bytes(), 0);
+    tenths
 }
 
 fn lose_a_piece_while_draining(drained_copies: u8) {
