@@ -35,17 +35,17 @@ pub struct Connections {
     /// How many of the threads are in use. The others sleep.
     borrowers: Cell<usize>,
     next_thread: Cell<usize>,
-    /// The processor time of all borrowers in this window.
+    /// The working time of all borrowers in this window.
     borrowed_nanos: Arc<AtomicU64>,
     traffic_bytes: Cell<u64>,
-    /// When the window began, and this thread's processor time then.
+    /// When the window began, and this thread's working time then.
     window: Cell<(Instant, Duration)>,
 }
 
 struct Borrower {
     host: Host,
     borrowed_nanos: Arc<AtomicU64>,
-    /// When it last added to those, and its processor time then.
+    /// When it last added to those, and its working time then.
     reported: Cell<(Instant, Duration)>,
 }
 
@@ -87,14 +87,14 @@ impl Connections {
     fn borrowers(&self, now: Instant) -> usize {
         let (began, busy_before) = self.window.get();
         if now - began >= WINDOW {
-            let (busy, elapsed) = (self.host.busy_time(), now - began);
+            let (busy, elapsed) = (self.host.working_time(), now - began);
             self.window.set((now, busy));
             let usage = Usage {
                 own_share: busy.saturating_sub(busy_before).div_duration_f32(elapsed),
                 borrowers_share: Duration::from_nanos(self.borrowed_nanos.swap(0, Relaxed))
                     .div_duration_f32(elapsed),
                 traffic: self.traffic_bytes.take() as f32 / elapsed.as_secs_f32(),
-                cores_are_short: self.host.cores_are_short(),
+                cores_are_short: self.host.core_pressure() > 0.0,
             };
             let most = self.most_threads.get();
             self.employ(match self.host.buggify() {
@@ -145,7 +145,7 @@ impl Borrower {
     fn report(&self) {
         let (now, (then, busy_before)) = (self.host.recently(), self.reported.get());
         if now - then >= WINDOW / 20 {
-            let busy = self.host.busy_time();
+            let busy = self.host.working_time();
             self.reported.set((now, busy));
             self.borrowed_nanos.fetch_add(busy.saturating_sub(busy_before).as_nanos() as u64, Relaxed);
         }

@@ -5,9 +5,9 @@ const FULL_ABOVE: f32 = 0.8;
 /// A thread is given up once the others would be no busier than this without it. The gap keeps the number steady.
 const ENOUGH_BELOW: f32 = 0.65;
 /// With less traffic than this, in bytes a second, something else is keeping the node's thread busy.
-const LEAST_TRAFFIC: f32 = 500e6;
+const LEAST_TRAFFIC: f32 = 250e6;
 
-/// The load over one window. A share of 1 is one core.
+/// The load over one window. A share of 1 is one thread that always has work, even if its machine's host withholds its core at times.
 #[derive(Clone, Copy)]
 pub struct Usage {
     pub own_share: f32,
@@ -57,6 +57,11 @@ mod tests {
         let loads = [0.5, 1.0, 1.5, 3.0, 9.0];
         assert_eq!(loads.map(|cores| settled(0, cores, 1e9, false)), [0, 1, 2, 3, 4]);
         assert_eq!(loads.map(|cores| settled(4, cores, 1e9, false)), [0, 2, 2, 4, 4]);
+    }
+
+    #[test]
+    fn a_slow_core_gets_help_with_the_traffic_that_fills_it() {
+        assert_eq!(settled(0, 1.0, 400e6, false), 1);
     }
 
     #[test]
