@@ -12,6 +12,7 @@ mod gateway_lock;
 mod kept_secrets;
 mod mover;
 mod node;
+mod open_files;
 mod root_keys;
 mod spares;
 mod state_directory;
@@ -29,7 +30,6 @@ pub use etcd::Etcd;
 pub use gateway::Gateway;
 pub use mover::Mover;
 pub use node::Node;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_commands::health_report::Monitor;
 use weir_core::Labels;
 use weir_host::Host;
@@ -145,10 +145,7 @@ fn begin(role: &str, common: &CommonFlags, output: Output) -> Result<()> {
 
 fn begin_as(role: &str, name: &str, listen: &str, output: Output) -> Result<()> {
     crate::log::start(output)?;
-    // The usual soft limit is 1,024 files, and a gateway has a connection for each VM and node.
-    let files = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })
-        .context("cannot raise the limit on open files")?;
+    open_files::make_room().context("cannot raise the limit on open files")?;
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(role, name, listen, version, pid = std::process::id(), "starting");
     Ok(())
