@@ -6,7 +6,8 @@
 //!
 //! A destage costs one seek however little it moves. For a given journal size, the seeks are fewest when each
 //! piece is destaged at a size proportional to the square root of its write rate. Choosing the piece with the
-//! highest product of slots and age achieves that.
+//! highest product of slots and age achieves that, but leaves segments partly live, for compaction to move. Where pieces are
+//! few and fast, that would move most slots. They then go *in order*: each stays until the journal is about to come round to it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -29,10 +30,18 @@ const HIGH_FILL_AFTER_SHORTAGE: f32 = 0.38;
 const SHORTAGE_IS_RECENT_FOR: Duration = Duration::from_secs(30);
 /// If pieces have this many slots in the journal on average, a seek for each costs little beside its transfer.
 const LONG_TAIL_SLOTS: usize = 128;
-/// It is then cheaper to destage them above this fill than to compact segments that have more than one live slot in so many.
+/// It is then cheaper to destage them in order than to compact segments that have more than one live slot in so many.
 /// Compaction would also fall behind, and appends would wait for it. This holds for as long as a shortage does.
-const HIGH_FILL_OF_LONG_TAILS: f32 = 0.33;
 const COSTLY_ABOVE_ONE_IN: usize = 10;
+/// In order, a piece is due once this share of the journal has been written since its first slot. Compaction begins at about 1.
+const DUE_AT_DEPTH: f32 = 0.65;
+/// A smaller journal has too little room beyond that depth to last until a round has ended.
+const LEAST_SLOTS_TO_GO_IN_ORDER: u32 = 2000;
+/// A piece that takes a third of what its spindle can transfer does not wait for its turn in that order.
+const STREAM_SLOTS_PER_SECOND: f32 = 15_000.0;
+const LOOKS_IN_A_LAP: u32 = 64;
+/// An open piece with fewer slots is cheaper to move than to destage.
+const LEAST_SLOTS_WORTH_A_SEEK: usize = 32;
 /// A crowded cell's cleaners delete a log's extents within seconds. Busy spindles then destage only above this fill.
 const FILL_WHILE_AWAITING_CLEANERS: f32 = 0.85;
 /// A smaller journal does not hold a second of a busy node's writes, so no flush would come in time.
@@ -84,6 +93,8 @@ struct Tail {
     first: u32,
     addresses: VecDeque<Address>,
     since: Instant,
+    /// About how many slots the journal had been given before the first of these.
+    slots_before: u64,
     /// Whether it is destaged however empty the journal is, step after step.
     is_leaving: bool,
     may_grow: bool,
@@ -106,6 +117,10 @@ pub struct Backlog {
     nominal_slots: u32,
     tails: FxHashMap<PieceId, Tail>,
     slots: u32,
+    /// How many it has ever been given, and at which count the oldest pieces are looked for again.
+    given_slots: u64,
+    next_look_for_oldest: u64,
+    is_in_order: bool,
     scheduled_slots: u32,
     /// How many pieces are scheduled on each spindle that has any.
     scheduled_pieces: FxHashMap<DeviceId, u32>,
@@ -217,6 +232,7 @@ impl Backlog {
             first: index,
             addresses: VecDeque::new(),
             since: now,
+            slots_before: self.given_slots,
             is_leaving: false,
             may_grow: true,
             scheduled: None,
@@ -229,6 +245,7 @@ impl Backlog {
             tail.addresses.push_back(address);
         }
         self.slots += 1;
+        self.given_slots += 1;
         let (usual, began, slots) = self.quarters;
         self.quarters = match slots < self.nominal_slots / 4 {
             true => (usual, began, slots + 1),
@@ -238,9 +255,23 @@ impl Backlog {
 
     /// Returns the size of the journal, unless it is too small or is being filled too fast for logs to be flushed in time.
     pub fn slots_that_can_await_flushes(&self, now: Instant) -> u32 {
+        if self.is_small() || self.is_filled_fast(now) { 0 } else { self.nominal_slots }
+    }
+
+    fn is_small(&self) -> bool {
+        self.nominal_slots < LEAST_SLOTS_TO_AWAIT_FLUSHES
+    }
+
+    fn is_filled_fast(&self, now: Instant) -> bool {
         let (usual, began, _) = self.quarters;
-        let is_slow = 4 * usual.max(now - began) >= LEAST_TIME_TO_AWAIT_FLUSHES;
-        if is_slow && self.nominal_slots >= LEAST_SLOTS_TO_AWAIT_FLUSHES { self.nominal_slots } else { 0 }
+        4 * usual.max(now - began) < LEAST_TIME_TO_AWAIT_FLUSHES
+    }
+
+    fn goes_in_order(&self, now: Instant) -> bool {
+        self.nominal_slots >= LEAST_SLOTS_TO_GO_IN_ORDER
+            && self.slots as usize >= self.tails.len() * LONG_TAIL_SLOTS
+            && (now < self.costly_compaction_is_recent_until || self.is_filled_fast(now))
+            && !self.awaits_cleaners(now)
     }
 
     /// Removes a piece's slots from `end` on, and returns their addresses.
@@ -253,8 +284,11 @@ impl Backlog {
     /// Ends a destage. Removes the slots before `end`, and returns their addresses.
     pub fn pop_destaged(&mut self, piece: PieceId, end: u32, now: Instant) -> Vec<Address> {
         self.unschedule(piece);
+        let given_slots = self.given_slots;
         self.remove(piece, |tail| {
             let first = std::mem::replace(&mut tail.first, end);
+            tail.slots_before +=
+                (given_slots - tail.slots_before) * u64::from(end - first) / tail.addresses.len() as u64;
             tail.since = now;
             tail.addresses.drain(..(end - first) as usize).collect()
         })
@@ -268,6 +302,7 @@ impl Backlog {
             *pieces -= 1;
             if *pieces == 0 {
                 self.scheduled_pieces.remove(&tail.spindle);
+                self.next_look_for_oldest = 0;
             }
         }
     }
@@ -275,12 +310,13 @@ impl Backlog {
     /// Notes that a piece's tail has changed, or that it cannot grow any more.
     pub fn update_readiness(&mut self, piece: PieceId, may_grow: bool) {
         let (is_busy, is_half_full) = (self.are_spindles_busy, self.has_more_waiting_than(LOW_FILL));
+        let is_eager = self.is_small() && !self.is_in_order;
         let Some(tail) = self.tails.get_mut(&piece) else { return };
         tail.may_grow = may_grow;
         if tail.scheduled.is_none() {
             let is_long = tail.addresses.len() >= READY_SLOTS;
             let has_turn = if is_long { !is_busy || is_half_full } else { !is_busy && !is_half_full };
-            tail.is_leaving |= has_turn && self.nominal_slots < LEAST_SLOTS_TO_AWAIT_FLUSHES;
+            tail.is_leaving |= has_turn && is_eager;
             tail.is_leaving &= is_long || !may_grow;
             self.leaving.extend(tail.is_leaving.then_some(piece));
         }
@@ -290,7 +326,10 @@ impl Backlog {
     pub fn grown(&mut self, piece: PieceId, may_grow: bool, now: Instant) {
         let Some(tail) = self.tails.get_mut(&piece) else { return };
         let eighths = tail.addresses.len() as u32 / (self.nominal_slots / 8).max(1);
-        tail.is_leaving |= now - tail.since < OUTRUNS_FLUSHES_WITHIN * eighths;
+        let is_stream =
+            tail.addresses.len() as f32 > STREAM_SLOTS_PER_SECOND * (now - tail.since).as_secs_f32();
+        tail.is_leaving |=
+            now - tail.since < OUTRUNS_FLUSHES_WITHIN * eighths && (is_stream || !self.is_in_order);
         self.update_readiness(piece, may_grow);
     }
 
@@ -315,8 +354,11 @@ impl Backlog {
     /// Each piece stays scheduled until [`Backlog::pop_destaged`] or [`Backlog::unschedule`].
     pub fn take_due(&mut self, fill: f32, space: &Space, now: Instant) -> Vec<(DeviceId, PieceId)> {
         std::mem::take(&mut self.leaving).into_iter().for_each(|piece| self.schedule(piece, space));
+        self.is_in_order = self.goes_in_order(now);
         self.schedule_for_room(fill, space, now);
-        if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now)
+        if self.is_in_order {
+            self.schedule_oldest(space);
+        } else if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now)
             && !self.awaits_cleaners(now)
         {
             self.next_look_for_spare_rounds = now + BETWEEN_LOOKS_FOR_SPARE_ROUNDS;
@@ -333,15 +375,38 @@ impl Backlog {
         self.slots > self.scheduled_slots + (self.nominal_slots as f32 * fill) as u32
     }
 
+    /// Gives a round to each idle spindle that has a piece which is due. Those that are closed or half as old share its sync.
+    fn schedule_oldest(&mut self, space: &Space) {
+        if self.given_slots < self.next_look_for_oldest {
+            return;
+        }
+        self.next_look_for_oldest = self.given_slots + u64::from(self.nominal_slots / LOOKS_IN_A_LAP);
+        let depth_of =
+            |tail: &Tail| (self.given_slots - tail.slots_before) as f32 / self.nominal_slots as f32;
+        let is_ripe = |tail: &Tail| {
+            !tail.may_grow
+                || tail.addresses.len() >= LEAST_SLOTS_WORTH_A_SEEK && depth_of(tail) >= DUE_AT_DEPTH / 2.0
+        };
+        let ripe = self
+            .tails
+            .iter()
+            .filter(|(_, it)| is_ripe(it) && !self.scheduled_pieces.contains_key(&it.spindle));
+        let mut ripe = Vec::from_iter(
+            ripe.map(|(&piece, it)| (it.spindle, it.slots_before, piece, depth_of(it) >= DUE_AT_DEPTH)),
+        );
+        ripe.sort_unstable();
+        for round in ripe.chunk_by(|one, next| one.0 == next.0).filter(|round| round[0].3) {
+            round.iter().take(ROUND.pieces).for_each(|&(_, _, piece, _)| self.schedule(piece, space));
+        }
+    }
+
     /// Frees journal space by scheduling a round of destages on each idle spindle. Choosing before a spindle
     /// is idle would queue small pieces ahead of those that have grown large by the time that it is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
-        let are_tails_long = self.slots as usize >= self.tails.len() * LONG_TAIL_SLOTS;
         let high = match () {
             // To destage more after a shortage would slow the cleaners, and so cause the next.
             _ if self.awaits_cleaners(now) => FILL_WHILE_AWAITING_CLEANERS,
-            _ if are_tails_long && now < self.costly_compaction_is_recent_until => HIGH_FILL_OF_LONG_TAILS,
-            _ if now < self.shortage_is_recent_until => HIGH_FILL_AFTER_SHORTAGE,
+            _ if now < self.shortage_is_recent_until && !self.is_in_order => HIGH_FILL_AFTER_SHORTAGE,
             _ => HIGH_FILL,
         };
         let needs_room = |backlog: &Self| fill > CRITICAL_FILL || backlog.has_more_waiting_than(high);

@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use weir_core::Heat;
 use weir_device::LocalDisks;
+use weir_wire::control::Heartbeat;
 
 use crate::rig::*;
 
@@ -65,4 +66,31 @@ fn a_log_that_is_deleted_within_seconds_never_reaches_a_spindle_and_one_that_sta
     rig.seal_and_delete(&[], &[1]);
     rig.world.run_for(10 * SECOND);
     assert_eq!([1, 2].map(is_on_spindle), [false, true]);
+}
+
+/// A small node of the main job gets 50 MB/s of logs, in pieces of 5 MiB. Their transfers take a tenth of its spindles' time.
+#[test]
+fn a_journal_that_is_filled_within_a_second_is_destaged_in_long_steps_and_hardly_compacted() {
+    const PIECE_SLOTS: u32 = 1280;
+    const LOGS: u64 = 6;
+    let (rig, mut rng) = (Rig::new(1, config(1024, 320 << 10, true)), SmallRng::seed_from_u64(1));
+    let mut logs = Vec::from_iter((0..LOGS).map(|piece| (piece, 0)));
+    let mut after_appends = |count| {
+        let mut calls = Vec::new();
+        for _ in 0..count {
+            let (piece, length) = &mut logs[rng.random_range(0..LOGS as usize)];
+            if *length == PIECE_SLOTS {
+                (*piece, *length) = (*piece + LOGS, 0);
+            }
+            calls.push(rig.send_append(*piece, PIECE_SLOTS, *length..*length + 16, Heat::COLD));
+            *length += 16;
+            rig.world.run_for(Duration::from_micros(1300));
+        }
+        calls.into_iter().for_each(|call| _ = rig.wait(call).unwrap());
+        rig.controller.last_heartbeat.borrow().clone().unwrap()
+    };
+    let Heartbeat { load, counters, .. } = after_appends(5400);
+    let written = counters.flash_written_bytes as f64 / f64::from(5400 * 16 * 4096);
+    assert!(load.spindle_busy_share < 0.23, "the spindles are {} busy", load.spindle_busy_share);
+    assert!(written < 1.2, "flash is given {written} bytes for each");
 }
