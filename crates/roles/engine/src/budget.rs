@@ -28,6 +28,9 @@ const LIGHT_USER_BYTES: u64 = 4 << 20;
 const MAX_BYTES_WITH_LIGHT_USERS: u64 = 512 << 20;
 /// Requests for a cell that is down keep their room, so that limit does not hold for a cell with less than this.
 pub const ASSURED_BYTES_PER_CELL: u64 = 32 << 20;
+/// Writes that wait for room in the cell can fill those limits for seconds. So reads have this much beside them, for one
+/// principal and in all.
+const SPARE_BYTES_FOR_READS: [u64; 2] = [16 << 20, 64 << 20];
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.
 const ASSURED_BYTES: u64 = 64 << 10;
 /// However little a request moves, it has a task, and whole slots for the blocks that it touches. This also bounds
@@ -110,6 +113,8 @@ pub struct SharedBudget {
     /// What has been read from closed sockets, or to get at what lies behind it. It is counted apart, since those requests
     /// need room to be carried out.
     read_ahead_bytes: AtomicU64,
+    /// What reads have of their [spare room](SpareRoom). It is counted apart, so that they cannot shut out writes.
+    spare_bytes: AtomicU64,
     bytes_by_cell: Mutex<BTreeMap<CellId, Arc<AtomicU64>>>,
     pub eased: SharedSignal,
 }
@@ -185,6 +190,36 @@ impl SharedBudget {
     pub fn give_back(&self, bytes: u64) {
         self.bytes.fetch_sub(bytes, SeqCst);
         self.eased.raise();
+    }
+}
+
+/// The room of a read that has found the principal's budget or the gateway's full. It is given back when this is dropped.
+pub struct SpareRoom {
+    budgets: [Arc<SharedBudget>; 2],
+    bytes: u64,
+}
+
+impl SpareRoom {
+    /// The principal's budget comes first, and then the gateway's.
+    pub fn is_free(budgets: [&Arc<SharedBudget>; 2], bytes: u64) -> bool {
+        budgets
+            .iter()
+            .zip(SPARE_BYTES_FOR_READS)
+            .all(|(it, most)| it.spare_bytes.load(SeqCst) + bytes <= most)
+    }
+
+    pub fn take(budgets: [&Arc<SharedBudget>; 2], bytes: u64) -> Self {
+        budgets.iter().for_each(|budget| _ = budget.spare_bytes.fetch_add(bytes, SeqCst));
+        Self { budgets: budgets.map(Arc::clone), bytes }
+    }
+}
+
+impl Drop for SpareRoom {
+    fn drop(&mut self) {
+        for budget in &self.budgets {
+            budget.spare_bytes.fetch_sub(self.bytes, SeqCst);
+            budget.eased.raise();
+        }
     }
 }
 

@@ -120,7 +120,11 @@ impl Reader<'_> {
                 Lack::Bytes(bytes) if has_transfers => Box::pin(self.fill_for_transfers(bytes)).await?,
                 Lack::Bytes(bytes) => self.intake.fill(bytes).await?,
                 Lack::Capsule { bytes, data_bytes } => Box::pin(self.read_capsule(bytes, data_bytes)).await?,
-                Lack::Room(bytes) => self.reserved = Box::pin(self.reserve(bytes)).await?,
+                Lack::Room(bytes) => {
+                    let next = self.backlog.front().map(|(io, _)| io.decode(u64::MAX));
+                    let is_read = matches!(next, Some(Action::Read { .. }));
+                    self.reserved = Box::pin(self.reserve(bytes, is_read)).await?
+                }
                 Lack::Turn => match Box::pin(self.intake.wait_for_turn()).await {
                     Err(Halt::Paused) if has_transfers => {}
                     turn => turn?,
@@ -314,7 +318,7 @@ impl Reader<'_> {
     }
 
     /// A hang-up ends the wait although there is no room. Returns `None` once the commands that wait are to be sent back.
-    async fn reserve(&mut self, bytes: u64) -> Result<Option<Reservation>, Halt> {
+    async fn reserve(&mut self, bytes: u64, is_read: bool) -> Result<Option<Reservation>, Halt> {
         let (IoQueue { session, socket, association, replies }, host) =
             (&**self.queue, self.queue.session.host());
         if let Some(room) = Reservation::at_once(session, bytes) {
@@ -336,7 +340,8 @@ impl Reader<'_> {
                 host.sleep(LOOK_FOR_HANG_UP_EVERY).await;
             }
         };
-        let room = match select(pin!(Reservation::wait_for(session, bytes, hang_up)), pin!(overdue)).await {
+        let room = Reservation::wait_for(session, bytes, is_read, hang_up);
+        let room = match select(pin!(room), pin!(overdue)).await {
             Either::Left((room, _)) => Some(room),
             Either::Right(_) => {
                 self.fall_behind().begin_shedding(replies.dialect().entries);
@@ -351,7 +356,7 @@ impl Reader<'_> {
         let room = match Reservation::resume(&self.queue.session, data_bytes) {
             _ if self.drops_write(command.work()) => None,
             Some(room) => Some(room),
-            None => self.reserve(data_bytes).await?,
+            None => self.reserve(data_bytes, false).await?,
         };
         let Some(room) = room else { return self.skip_capsule(&command, bytes).await };
         self.reserved_for_capsule = Some(match self.transfers.count() {

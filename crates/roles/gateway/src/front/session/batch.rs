@@ -59,7 +59,11 @@ impl<'a> Batch<'a> {
             return Ok(());
         }
         let room = room_for(request.operation, request.bytes);
-        let reservation = reserved.or_else(|| Reservation::at_once(session, room)).ok_or(room)?;
+        let at_once = match request.operation {
+            Operation::Read => Reservation::at_once_to_read,
+            _ => Reservation::at_once,
+        };
+        let reservation = reserved.or_else(|| at_once(session, room)).ok_or(room)?;
         let unanswered = Unanswered {
             queue: queue.clone(),
             ticket,

@@ -2,10 +2,11 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
-use weir_engine::budget::{SharedBudget, UNRESERVED_REPLY_BYTES};
+use futures::future::{Either, pending, select};
+use weir_engine::budget::{SharedBudget, SpareRoom, UNRESERVED_REPLY_BYTES};
 
 use super::{Peer, Queue, Session};
 use crate::route::Client;
@@ -17,6 +18,8 @@ const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(15);
 pub struct Reservation {
     pub session: Rc<Session>,
     bytes: u64,
+    /// This takes the place of its part of the shared budgets.
+    spare: Option<SpareRoom>,
 }
 
 impl Session {
@@ -38,13 +41,26 @@ impl Reservation {
         .then(|| Self::take(session, bytes))
     }
 
+    /// Does the same for a read, which goes on although writes have filled the shared budgets.
+    pub fn at_once_to_read(session: &Rc<Session>, bytes: u64) -> Option<Self> {
+        Self::at_once(session, bytes).or_else(|| {
+            (session.has_own_room(bytes) && SpareRoom::is_free(shared_budgets(&session.peer), bytes))
+                .then(|| Self::take_spare(session, bytes))
+        })
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
     /// Waits for room, or until the session is disconnected. A queue that is not read does not come to its end, so it
     /// must look for a `hang_up` meanwhile.
-    pub async fn wait_for(session: &Rc<Session>, bytes: u64, hang_up: impl Future<Output = ()>) -> Self {
+    pub async fn wait_for(
+        session: &Rc<Session>,
+        bytes: u64,
+        is_read: bool,
+        hang_up: impl Future<Output = ()>,
+    ) -> Self {
         let (peer, [principal, all]) = (&session.peer, shared_budgets(&session.peer));
         let waits_for_itself =
             || principal.has_used_its_share() && !peer.admission.cell_budgets.is_used_lightly();
@@ -58,10 +74,29 @@ impl Reservation {
                 eased.until(|| gateway_has_room() || waits_for_itself() != is_own_fault).await;
             }
         };
-        if let Either::Right(_) = select(pin!(peer.line_for_room.go_through(room)), pin!(hang_up)).await {
-            peer.disconnect();
+        let spare_room = async {
+            if !is_read {
+                return pending().await;
+            }
+            let is_free = || SpareRoom::is_free([principal, all], bytes);
+            while !(session.has_own_room(bytes) && is_free()) {
+                peer.budget.eased.until(|| session.has_own_room(bytes)).await;
+                all.eased.until(is_free).await;
+            }
+        };
+        let (room, spare_room) = (pin!(peer.line_for_room.go_through(room)), pin!(spare_room));
+        match select(select(room, spare_room), pin!(hang_up)).await {
+            Either::Left((Either::Left(_), _)) => {}
+            Either::Left((Either::Right(_), _)) => return Self::take_spare(session, bytes),
+            Either::Right(_) => peer.disconnect(),
         }
         Self::take(session, bytes)
+    }
+
+    fn take_spare(session: &Rc<Session>, bytes: u64) -> Self {
+        session.peer.budget.take(bytes);
+        let spare = Some(SpareRoom::take(shared_budgets(&session.peer), bytes));
+        Self { session: session.clone(), bytes, spare }
     }
 
     fn take(session: &Rc<Session>, bytes: u64) -> Self {
@@ -69,7 +104,7 @@ impl Reservation {
         peer.budget.take(bytes);
         peer.admission.cell_budgets.take(bytes);
         shared_budgets(peer).into_iter().for_each(|budget| budget.take(bytes));
-        Self { session: session.clone(), bytes }
+        Self { session: session.clone(), bytes, spare: None }
     }
 
     /// Ends the reservation for a write that has been read in part, so that the session can move. Its room is kept.
@@ -115,7 +150,7 @@ impl Reservation {
 }
 
 /// Returns the principal's budget and then the gateway's.
-fn shared_budgets(peer: &Peer) -> [&SharedBudget; 2] {
+fn shared_budgets(peer: &Peer) -> [&Arc<SharedBudget>; 2] {
     [&peer.admission.principal_budget, &peer.admission.gateway_budget]
 }
 
@@ -123,7 +158,9 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let peer = &self.session.peer;
         peer.budget.give_back(self.bytes);
-        peer.admission.cell_budgets.give_back(self.bytes);
-        shared_budgets(peer).into_iter().for_each(|budget| budget.give_back(self.bytes));
+        if self.spare.is_none() {
+            peer.admission.cell_budgets.give_back(self.bytes);
+            shared_budgets(peer).into_iter().for_each(|budget| budget.give_back(self.bytes));
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{join_all, select_all};
+use futures::future::{join, join_all, select_all};
 use weir_commands::tenants::SetTenant;
 use weir_commands::volumes::{AttachMode, CapVolume};
 use weir_core::size::MIB;
@@ -66,6 +66,29 @@ fn reads_within(cluster: &Cluster, client: &Client, bytes: usize, limit: Duratio
     answer.map(|data| assert!(data.unwrap() == vec![1; bytes])).is_some()
 }
 
+fn writes_within(cluster: &Cluster, client: &Client, bytes: usize, limit: Duration) -> bool {
+    cluster.world.try_block_on(limit, client.write(0, vec![1; bytes].into())).map(Result::unwrap).is_some()
+}
+
+/// The reads are more than their spare room holds at once.
+#[test]
+fn reads_go_on_while_writes_that_wait_have_filled_the_gateway() {
+    let cluster = cluster();
+    let neighbour = open_neighbour(&cluster);
+    let volumes = volumes_of_one_tenant(&cluster, 20);
+    volumes.iter().for_each(|volume| cap(&cluster, volume, 64 << 10));
+    let writers = Vec::from_iter(volumes.iter().map(|volume| plain_client(&cluster, 0, &volume.name)));
+    let data = Bytes::from(vec![7; DISK_BYTES as usize]);
+    cluster.wait("using up the caps", join_all(writers.iter().map(|it| it.write(0, data.slice(..1 << 20)))));
+    let _waiting = Vec::from_iter(writers.iter().map(|client| client.write(0, data.clone())));
+    cluster.world.run_for(5 * SECOND);
+
+    let reads = join_all((0..200).map(|_| neighbour.read(0, 128 << 10)));
+    let answers = cluster.world.try_block_on(SECOND, reads).expect("the reads wait behind writes");
+    assert!(answers.into_iter().all(|data| data.unwrap() == vec![1; 128 * KIB]));
+    assert!(!writes_within(&cluster, &neighbour, 128 * KIB, SECOND), "the gateway is not full");
+}
+
 /// Each queue begins with a write whose data is asked for. That data comes last, so the gateway must read all the others.
 #[test]
 fn small_nvme_writes_in_front_of_data_that_has_been_asked_for_take_bounded_memory() {
@@ -118,7 +141,8 @@ fn large_reads_that_wait_for_their_caps_do_not_hold_up_a_neighbour() {
     cluster.world.run_for(SECOND);
     assert!(reads_within(&cluster, &neighbour, 64 * KIB, SECOND));
     assert!(
-        reads_within(&cluster, &neighbour, 128 * KIB, 5 * SECOND),
+        reads_within(&cluster, &neighbour, 128 * KIB, 5 * SECOND)
+            && writes_within(&cluster, &neighbour, 128 * KIB, 5 * SECOND),
         "the neighbour waits for another tenant's caps"
     );
 }
@@ -143,7 +167,8 @@ fn guests_that_wait_for_dead_nodes_do_not_stop_one_whose_data_is_at_hand() {
     assert!(cluster.world.try_block_on(5 * SECOND, &mut reads).is_none(), "the guests do not wait");
     assert!(reads_within(&cluster, &neighbour, 64 * KIB, SECOND));
     assert!(
-        reads_within(&cluster, &neighbour, 128 * KIB, 30 * SECOND),
+        reads_within(&cluster, &neighbour, 128 * KIB, 30 * SECOND)
+            && writes_within(&cluster, &neighbour, 128 * KIB, 30 * SECOND),
         "the neighbour waits for nodes that it does not need"
     );
 }
@@ -183,10 +208,11 @@ fn a_tenant_s_slow_nvme_writes_do_not_stop_a_neighbour() {
         cluster.world.run_for(100 * MILLISECOND);
     }
     assert!(reads_within(&cluster, &neighbour, 64 * KIB, SECOND));
-    let mut read = neighbour.read(0, 128 << 10).boxed_local();
+    let mut requests =
+        join(neighbour.read(0, 128 << 10), neighbour.write(0, vec![1; 128 * KIB].into())).boxed_local();
     let is_served = (0..SMALL_WRITES).any(|_| {
         let_one_go();
-        cluster.world.try_block_on(4 * SECOND, &mut read).is_some()
+        cluster.world.try_block_on(4 * SECOND, &mut requests).is_some()
     });
     assert!(is_served, "half-sent writes have kept their room for over 15 s");
 }
