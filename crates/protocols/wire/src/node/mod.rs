@@ -339,7 +339,7 @@ pub struct ListHeat {
 }
 
 /// Lists the same slots as [`ListHeat`], so that the piece which replaces this one can be given their heat. They
-/// then become the first to be evicted.
+/// become the first to be evicted once that piece should be ready.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakeHeat {
     pub piece: PieceId,
