@@ -107,6 +107,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [slack](slack.md): a budget for an operation, longer pauses that commits cut short, and why a backlog did not drain
 - [slow-reads](slow-reads.md): writes that held up reads, queues at spindles after a loss, and a pace that was misled
 - [small-requests](small-requests.md): the processor time of a 4 KiB request, and much that did not lessen it
+- [spindles-after-a-loss](spindles-after-a-loss.md): what reads and writes wait for after the main job's loss when cores are spare, and destaging in order
 - [turns](turns.md): one measure of load for pauses, polling and relief, one send in a turn, code on huge pages, and why requests keep their tasks
 - [waiting-for-memory](waiting-for-memory.md): heaps on huge pages, prefetching, gateways that never paused, loopback TCP that was still paced, and the gateway's budget for a request
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
@@ -533,6 +534,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [While the store was slow, a renamed volume's VM was told that it did not exist (W6)](bugs/renamed-attachment.md)
 - [Added disks stayed out of service after names had changed](bugs/renamed-disks.md)
 - [A renewal under a new authority cut its role off](bugs/renewal-drops-an-authority.md)
+- [A repair took hot blocks off flash before their new piece was ready](bugs/repair-evicted-what-it-was-replacing.md)
 - [After two losses, a full cell refused trims, and withdrew its bound (P20, P5)](bugs/repair-takes-all-room.md)
 - [A gateway filled a slow link with appends that it had given up on (P14, P15)](bugs/repeated-appends.md)
 - [A repeated command acted on a second volume (L10)](bugs/repeated-commands.md)
@@ -621,6 +623,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One lost row took all three summaries, and so the volume](bugs/summaries-in-one-row.md)
 - [Nodes at each other's addresses were taken for one another (L2)](bugs/swapped-addresses.md)
 - [Disks that started under another name were erased (L1)](bugs/swapped-disks.md)
+- [Nodes' loops stood still just after a loss](bugs/table-of-files-stopped-the-loops.md)
 - [One tenant filled the cell within its quota](bugs/tenant-fills-the-cell.md)
 - [A tenant's admin took the whole fast tier with one empty volume](bugs/tenant-takes-the-fast-tier.md)
 - [A gateway that could not start a thread panicked (G10)](bugs/thread-limit.md)
@@ -669,6 +672,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Guests that wait stop the others of their gateway](bugs/waiting-guests-stop-all-others.md)
 - [Two imports that wait for room stop a whole mover](bugs/waiting-imports-stop-a-mover.md)
 - [One waiting write ended a Linux host's reads](bugs/waiting-write-ends-reads.md)
+- [Writes that waited held up other guests' reads](bugs/waiting-writes-held-up-others-reads.md)
 - [What must wait for a controller](bugs/waits-in-an-outage.md)
 - [Some warnings of status reached no alert (P145)](bugs/warnings-without-alerts.md)
 - [A sector that failed for a while lost its block for good](bugs/weak-sectors.md)

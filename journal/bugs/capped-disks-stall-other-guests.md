@@ -13,3 +13,5 @@ The finder proposed to count each client for its volume's tenant, however it cam
 A tenant's share should bind only while others need the room, which takes a design. [Slow NVMe writes](slow-nvme-writes-stop-other-guests.md) and [idle controllers](one-tenant-takes-every-connection.md) have the same cause.
 
 **The test.** `large_reads_that_wait_for_their_caps_do_not_hold_up_a_neighbour` in `scenarios::gateways::shared_room` is expected to fail.
+
+Reads have since been given [some spare room](waiting-writes-held-up-others-reads.md), so that test now asks for a write too.

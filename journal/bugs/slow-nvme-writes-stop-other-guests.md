@@ -8,3 +8,5 @@
 The principal was not changed, since that would cap a cluster with one tenant, and [needs a design](capped-disks-stall-other-guests.md#the-principal-needs-a-design).
 
 **The test.** `a_tenant_s_slow_nvme_writes_do_not_stop_a_neighbour` in `scenarios::gateways::shared_room` is expected to fail.
+
+Reads have since been given [some spare room](waiting-writes-held-up-others-reads.md), so that test now asks for a write too.

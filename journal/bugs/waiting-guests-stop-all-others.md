@@ -8,3 +8,5 @@ A volume whose data was all at hand got no answer to a read of 128 KiB until the
 **It is open.** No fix has been tried. One way is to assure each connection one request of any size, which would bound memory only by the number of connections. The other is to keep room for the volumes whose requests are ending, as is done for cells.
 
 **The test.** `guests_that_wait_for_dead_nodes_do_not_stop_one_whose_data_is_at_hand` in `scenarios::gateways::shared_room` is expected to fail. It has 20 guests with one read of 32 MiB each. The form with an outage has no test.
+
+Reads have since been given [some spare room](waiting-writes-held-up-others-reads.md), so that test now asks for a write too.
