@@ -2,7 +2,7 @@
 <!-- Volumes: waves of tiny flushes and uneven threads, and the slow reads that are left -->
 
 0.3.1 passes `peak`, and 0.4.0 [failed it](bugs/peak-was-lost.md), also before the loss. **The waves of slow reads were herds of tiny flushes. Between them, one thread of each gateway was nearly full beside a half idle one.**
-Neither spindles nor misses had changed much.
+With both mended it has passed once on a Zen 5. **[It still fails on a slower processor](#on-a-slower-processor),** mostly while the repair runs.
 
 **How we measured.** A temporary patch counted events in every thread and wrote them out each second. It sorted slow requests by their longest stage, and gave each change a switch.
 The runs had the profile `quick` and 32 cores of a shared Zen 5 VM, and left out the final read-back. Each column is **one run**. The counters cost up to a core, most in the first.
@@ -51,11 +51,27 @@ A shard that is over 56% busy now shares with one that has had a fifth of a core
 | A keeper looks only every 2 s unless 16 blocks have died | 13,400 looks a second | 3,300. The gateways' processor time showed no difference in one window of 10 s |
 | The read cache expires a 64th of its blocks in each tick, and not all once a second | 11 rounds of housekeeping a second took over 2 ms | 5, with a 32nd |
 
+## On a slower processor
+
+A release build of 49c87e707 ran the scenario as written, on an AMD EPYC VM without AVX-512. **All four runs failed,** and no answer was wrong. No older build ran beside it.
+It lacked the later changes to the controller, the spindles and the repair. The last run had a table of open files that was grown at the start.
+
+| Cores that the host withheld | Slow reads before the loss, from it, and afterwards, % | Write p99, ms | The second of the loss, % | The worst three seconds of the repair, % |
+|---|---|---|---|---|
+| 3.8 | **41, 53, 57** | **41,000** | 62 | 68, 77, 71 |
+| 1.3 | **2.0, 8.0, 3.5** | **193** | 41 | 22, 38, 21 |
+| 0.03 | **1.6, 4.3,** 0.96 | **47** | 21 | 19, 18, 11 |
+| 0.01 | 0.97, **5.2,** 0.73 | **75** | 14 | 19, 28, 18 |
+
+The last two flushed 1.8 GB in 2,200 outputs, where 7384e329 had flushed 5.3 GB in 10,800, and showed no waves. A usual second had 0.7 to 1.2% of slow reads.
+**The repair has more slow reads than its whole 20 s may have, two or three times over.** It rebuilds everything in about 3 s, although the bound that it states leaves it 7 and the scenario 15. On the Zen 5 it took 1.0 to 1.7 cores, and there are none to spare here.
+These runs had no counters, so that it is a lack of cores is our reading. Next, find out why the repair ends so far ahead of its bound while clients feel it, and whether its floor should count the cores that are free.
+
 ## What is left
 
 - **Misses are 0.7% of the reads, and make 0.55% slow.** By calculation, a cache of this size that knew all counts so far would miss 0.52%. The cache's model misses 0.56% under this load, so the policy is not what loses the rest. We did not find what does.
   Of the misses before the changes, 19% were first reads, and two thirds were of granules that had been read two to seven times.
-- **The second of the loss had 6% of slow reads,** which is a third of what its 20 s may have. Forty turns of nodes took over 16 ms in it, logs moved 240 times, and 690 openings took over 32 ms.
+- **On the Zen 5, the second of the loss had 6% of slow reads,** which is a third of what its 20 s may have. Forty turns of nodes took over 16 ms in it, logs moved 240 times, and 690 openings took over 32 ms.
 - The load and Weir leave 7 or 8 of the 32 cores idle, and yet nodes' threads wait for a core three quarters as long as they run.
 
 ## Wrong guesses, and what did not help
