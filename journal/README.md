@@ -422,6 +422,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [On a shared volume, an abandoned write replaced an acknowledged one (W1)](bugs/late-write-on-shared-volume.md)
 - [After an earlier restore, a later backup was passed over](bugs/later-backup-passed-over.md)
 - [A burst of leaves took the locations of hot blocks with it](bugs/leaves-age-excerpts.md)
+- [A node aborted when it lent a connection in the middle of a large send](bugs/lent-in-a-large-send.md)
 - [Confirmed quotas and caps undid each other](bugs/limits-undo-each-other.md)
 - [Any tenant could end every gateway with one request](bugs/live-volume-as-a-base.md)
 - [A long read of a healthy volume said that the data was lost (W4)](bugs/long-reads.md)

@@ -29,6 +29,8 @@ struct State {
     outgoing: Vec<Bytes>,
     /// This includes what the borrower has taken from `outgoing` and not written yet.
     unwritten_bytes: usize,
+    /// What is left of the first write, once there has been one. The stream may have begun on all of that before it was lent.
+    begun_bytes: Option<usize>,
     is_wanted_back: bool,
     is_closed: bool,
     /// The borrower has written everything and let go of the stream, or the stream has failed.
@@ -87,6 +89,7 @@ impl Pipe {
         let bytes = parts.iter().map(Bytes::len).sum();
         state.outgoing.extend_from_slice(parts);
         state.unwritten_bytes += bytes;
+        state.begun_bytes.get_or_insert(bytes);
         let borrower = state.borrower.take();
         wake_after(state, [borrower]);
         Poll::Ready(Ok(bytes))
@@ -144,6 +147,7 @@ impl Pipe {
         state.borrower = Some(cx.waker().clone());
         unwritten.append(&mut state.outgoing);
         let (room, mut has_ended) = (MAX_WAITING_BYTES.saturating_sub(state.incoming.len()), false);
+        let begun_bytes = state.begun_bytes.unwrap_or(0);
         drop(state);
         while !has_ended
             && buffer.len() < room
@@ -162,13 +166,15 @@ impl Pipe {
         }
         let mut written = 0;
         while !unwritten.is_empty()
-            && let Poll::Ready(bytes) = stream.poll_write_shared(cx, next_write(unwritten))?
+            && let Poll::Ready(bytes) =
+                stream.poll_write_shared(cx, next_write(unwritten, begun_bytes.saturating_sub(written)))?
         {
             written += bytes;
             drop_first(unwritten, bytes);
         }
         let mut state = self.state();
         state.unwritten_bytes -= written;
+        state.begun_bytes = state.begun_bytes.map(|bytes| bytes.saturating_sub(written));
         state.is_wanted_back |= has_ended;
         let is_done = state.is_wanted_back && state.unwritten_bytes == 0;
         let writer = state.writer.take_if(|_| written > 0);
@@ -178,11 +184,12 @@ impl Pipe {
 }
 
 /// Returns no more than this thread sends itself, unless one part is more. Another would have to fetch the bytes from this core.
-fn next_write(parts: &[Bytes]) -> &[Bytes] {
+/// But what a stream has begun on [must be offered again](Stream::poll_write_shared).
+fn next_write(parts: &[Bytes], begun_bytes: usize) -> &[Bytes] {
     let mut bytes = 0;
     let fits = |part: &&Bytes| {
         bytes += part.len();
-        bytes <= MAX_INLINE_BYTES
+        bytes <= MAX_INLINE_BYTES.max(begun_bytes)
     };
     &parts[..parts.iter().take(MAX_PARTS).take_while(fits).count().max(1)]
 }
@@ -194,4 +201,39 @@ fn drop_first(parts: &mut Vec<Bytes>, mut bytes: usize) {
         bytes -= dropped;
         !part.is_empty()
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join;
+    use weir_host::Inbox;
+
+    use super::*;
+
+    #[test]
+    fn a_stream_that_is_lent_in_the_middle_of_a_large_send_delivers_each_byte_once() {
+        let scenario = async |host: Host| {
+            let scratch = tempfile::tempdir().unwrap();
+            let path = scratch.path().join("socket").display().to_string();
+            let listener = host.listen(&path).unwrap();
+            let (ours, theirs) = (host.connect(&path).await.unwrap(), listener.accept().await.unwrap());
+            let parts = Vec::from_iter((0..64).map(|nth| Bytes::from(vec![nth; MAX_INLINE_BYTES / 4])));
+            let (begun, pipe, cx) = (&parts[..12], Pipe::default(), &mut Context::from_waker(Waker::noop()));
+            assert!(ours.poll_write_shared(cx, begun).is_pending());
+
+            let lent = ours.detach().unwrap();
+            let write_and_take_back = async {
+                for parts in [begun, &parts[begun.len()..]] {
+                    poll_fn(|cx| pipe.poll_write(cx, parts)).await.unwrap();
+                }
+                poll_fn(|cx| pipe.poll_read(cx, &mut BytesMut::new(), true)).await
+            };
+            let (all, mut inbox) = (parts.concat(), Inbox::new(theirs));
+            let carried = join(pipe.clone().carry(&host, lent, || ()), write_and_take_back);
+            let (returned, arrived) = join(carried, inbox.take(all.len())).await;
+            drop(returned);
+            assert!(arrived.unwrap() == all && inbox.fill(1).await.is_err());
+        };
+        weir_linux::run(scenario).unwrap();
+    }
 }
