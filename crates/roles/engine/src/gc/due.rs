@@ -29,6 +29,10 @@ const SHORT_FLUSH_BYTES: u64 = 16 << 20;
 const OVERWRITTEN_SHARE: f64 = 0.25;
 /// This is the least share of an extent that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
+/// A flush that has time to choose frees this much of the log's allowance besides its excess. The rest of the log goes on dying.
+const FREED_AHEAD: f64 = 0.25;
+/// It begins with an extent that has this much of the log's mean share of garbage, which leaves a choice among equals.
+const OF_MEAN_SHARE: f64 = 0.9;
 
 /// Returns the live bytes from which a log that is being overwritten is flushed when the controller asks. They fall to none as
 /// the cell's room runs out, so that the shorter logs do not all begin at once.
@@ -80,20 +84,20 @@ impl Outlook<'_> {
     pub fn next_flush(&self) -> Option<(Order, Urgency)> {
         let plan = |is_due: &dyn Fn(&Kept) -> bool| runs::next_flush(&self.sources(is_due), &self.limits());
         // The log may have the garbage that the runs leave of the allowance, and at least half of that.
-        let is_overrun = self.totals.in_log > self.allowed_beside(self.totals.in_runs) + self.totals.floor;
-        let share_of = |it: &Kept| it.source.garbage_bytes as f64 / it.source.live_bytes.max(1) as f64;
+        let allowed = self.allowed_beside(self.totals.in_runs) + self.totals.floor;
+        let is_overrun = self.totals.in_log > allowed;
         // Where one flush takes only a few extents, they must be among the best.
-        let victims = self
-            .kept
-            .iter()
-            .filter(|it| self.is_cramped && it.is_log() && !it.is_dead && !it.source.is_pinned);
+        let victims = self.movable_log().filter(|_| self.is_cramped);
         let least_share =
             victims.map(|it| share_of(it) / 2.0).fold((self.allowance / 4.0).max(LEAST_SHARE), f64::max);
         let is_sparse = |it: &Kept| share_of(it) >= least_share;
-        let is_due = |it: &Kept| {
-            (is_overrun && !it.is_dead && is_sparse(it))
-                || self.is_short(it)
-                || it.number < self.asked.old_below
+        let is_listed = |it: &Kept| self.is_short(it) || it.number < self.asked.old_below;
+        let is_due = |it: &Kept| (is_overrun && !it.is_dead && is_sparse(it)) || is_listed(it);
+        let may_choose =
+            !(self.is_at_rest || self.is_crowded || self.is_cramped || self.movable_log().any(is_listed));
+        let for_garbage = || {
+            let wanted = self.totals.in_log - (1.0 - FREED_AHEAD) * allowed;
+            (is_overrun && may_choose).then(|| self.cheapest_flush(wanted, &is_due))?
         };
         let Asked { young, pressed_below, .. } = &self.asked;
         let asked = || self.kept.iter().filter(|it| it.is_log() && young.contains(&it.number));
@@ -107,7 +111,33 @@ impl Outlook<'_> {
         let is_asked = |it: &Kept| is_pressed(it) || (young.contains(&it.number) && !is_dying);
         let asked = plan(&is_asked).filter(|&order| !self.is_better_left(order));
         let asked = asked.map(|order| (order, urgency_of(order)));
-        asked.or_else(|| Some((plan(&is_due)?, self.urgency())))
+        asked.or_else(|| Some((for_garbage().or_else(|| plan(&is_due))?, self.urgency())))
+    }
+
+    /// Returns a flush of the sparser among the extents that are due, which ends once it has freed the `wanted` raw bytes and is
+    /// worth an output. One that took all the log of a small volume would move many blocks that are about to die.
+    fn cheapest_flush(&self, mut wanted: f64, is_due: &dyn Fn(&Kept) -> bool) -> Option<Order> {
+        let sum = |bytes: fn(&Kept) -> u64| self.movable_log().map(bytes).sum::<u64>() as f64;
+        let (live_bytes, limits) = (sum(|it| it.source.live_bytes), self.limits());
+        // All of such a log costs little more than a part.
+        if live_bytes <= limits.output_cost_bytes as f64 {
+            return None;
+        }
+        let mean_share = sum(|it| it.source.garbage_bytes) / live_bytes;
+        let sources = self.sources(&|it| is_due(it) && share_of(it) >= OF_MEAN_SHARE * mean_share);
+        let longest = runs::next_flush(&sources, &limits).filter(|order| order.cause == Cause::Flush)?;
+        let mut flush_bytes = 0;
+        for extent in self.kept.iter().filter(|it| it.source.rectangle.overlaps(longest.rectangle)) {
+            if wanted > 0.0 || flush_bytes < limits.output_cost_bytes {
+                flush_bytes += extent.source.live_bytes;
+                wanted -= extent.raw_garbage();
+            }
+        }
+        runs::next_flush(&sources, &Limits { flush_bytes, ..limits })
+    }
+
+    fn movable_log(&self) -> impl Iterator<Item = &Kept> {
+        self.kept.iter().filter(|it| it.is_log() && !it.is_dead && !it.source.is_pinned)
     }
 
     /// Whether a flush would only move a few blocks that are being overwritten. The controller asks by a log's length, which
@@ -248,4 +278,9 @@ impl Outlook<'_> {
             },
         }
     }
+}
+
+/// Returns the garbage for each live byte.
+fn share_of(extent: &Kept) -> f64 {
+    extent.source.garbage_bytes as f64 / extent.source.live_bytes.max(1) as f64
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use clap::Parser;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
-use rand::Rng;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
@@ -163,6 +164,31 @@ fn data_that_a_slow_writer_writes_once_is_not_moved_by_the_cleaner() {
     let counters = cluster.status().counters;
     assert!(counters.cleaned_bytes < counters.client_written_bytes / 3, "{counters:?}");
     guest.verify(0..BLOCKS);
+}
+
+#[test]
+fn a_small_volume_that_is_overwritten_in_a_roomy_cell_moves_little_of_what_would_soon_die() {
+    const BLOCKS: u32 = 16_384;
+    const AT_ONCE: u32 = 16;
+    for (share_of_hot_writes, most_moved) in [(0.0, 0.15), (0.6, 0.2)] {
+        let shape =
+            Shape { max_extent_slots: 512, encode_after: 3600 * SECOND, ..Shape::of_mebibytes(&[1024; 4]) };
+        let cluster = Cluster::new(1, shape);
+        let guest = cluster.attach(&replicated(&cluster, 2, BLOCKS), 0);
+        (0..BLOCKS).step_by(256).for_each(|first| guest.write(first..first + 256));
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..5 * BLOCKS / AT_ONCE {
+            let among = if random.random_bool(share_of_hot_writes) { BLOCKS / 16 } else { BLOCKS };
+            let first = random.random_range(0..among / AT_ONCE) * AT_ONCE;
+            guest.write(first..first + AT_ONCE);
+            cluster.world.run_for(10 * MILLISECOND);
+        }
+        let counters = cluster.status().counters;
+        let moved =
+            (counters.flushed_bytes + counters.cleaned_bytes) as f64 / counters.client_written_bytes as f64;
+        assert!(moved < most_moved, "{moved} bytes were moved for each one written");
+        guest.verify(0..BLOCKS);
+    }
 }
 
 #[test]
