@@ -26,10 +26,12 @@ const ENOUGH_MESSAGES: u32 = 32;
 const LONGEST_PAUSE_IN_SHARED_WAIT: Duration = Duration::from_micros(400);
 /// Sleeping for less than this costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
-/// A loop polls for this long after a message, unless longer silences have filled more than one part in so many of its time.
+/// A loop polls for this long after a message, unless longer silences have filled more than this share of its time.
 /// So it does not poll between the requests of a light load, although each of them brings a burst of messages.
 const SOON: Duration = Duration::from_micros(500);
-const TIME_PER_SILENCE: u32 = 5;
+const MOST_SILENCE: f32 = 0.2;
+/// A lone stream's reads are shared among several nodes, and it feels the wake-up of each.
+const MOST_SILENCE_OF_A_LONE_STREAM: f32 = 0.7;
 /// A process with fewer streams does not pause.
 pub const MANY_STREAMS: usize = 10;
 const EQUALLY_BUSY_STREAMS_OF_A_CROWD: usize = 12;
@@ -92,7 +94,8 @@ impl Pacer {
         let period = LONGEST_PERIOD.mul_f32(load.shortage()).min(gap * ENOUGH_MESSAGES);
         self.period = if all_streams >= MANY_STREAMS { period } else { Duration::ZERO };
         self.expects_messages = gap < self.period / 2;
-        let is_steady = std::mem::take(&mut self.long_silences) * TIME_PER_SILENCE < elapsed && gap < SOON;
+        let most_silence = if all_streams == 1 { MOST_SILENCE_OF_A_LONE_STREAM } else { MOST_SILENCE };
+        let is_steady = std::mem::take(&mut self.long_silences) < elapsed.mul_f32(most_silence) && gap < SOON;
         self.polls = load.allows_polling(self.own_cores) && is_steady && !self.has_crowd();
     }
 
@@ -190,6 +193,20 @@ mod tests {
         (1..=10).for_each(|nth| pacer.note_messages(20, START + SELDOM * nth));
         pacer.decide(10 * SELDOM, IDLE, 1);
         assert_eq!(pacer.rest(START, START + 10 * SELDOM, None), Rest::Wait);
+    }
+
+    #[test]
+    fn a_node_that_has_a_third_of_a_lone_streams_reads_polls_for_them() {
+        let rest = |streams| {
+            let (mut pacer, mut now) = (serving(streams, OFTEN, IDLE), START);
+            for requests in [1, 2, 1, 7, 3, 1, 6, 3] {
+                now += OFTEN * requests;
+                pacer.note_messages(1, now);
+            }
+            pacer.decide(now - START, IDLE, streams);
+            pacer.rest(now, now + WORK, None)
+        };
+        assert_eq!([1, 2].map(rest), [Rest::Poll, Rest::Wait]);
     }
 
     #[test]

@@ -1,10 +1,10 @@
-//! Counts the volumes that have been calling, by which the thread decides how to rest between its turns.
+//! Counts the volumes whose clients have been calling, by which the thread decides how to rest between its turns.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use weir_host::{Instant, Streams};
-use weir_wire::node::{Flow, NodeCall};
+use weir_wire::node::{Class, Flow, NodeCall};
 
 const COUNTED_OVER: Duration = Duration::from_millis(250);
 
@@ -18,12 +18,13 @@ pub struct RecentFlows {
 impl RecentFlows {
     /// Returns the count whenever a new one is due.
     pub fn note(&self, call: &NodeCall, now: Instant) -> Option<Streams> {
-        match call {
-            NodeCall::Append(append, _) => self.note_flow(append.flow, now),
-            NodeCall::Read(read, _) => self.note_flow(read.flow, now),
-            NodeCall::Gather(gather, _) => self.note_flow(gather.reads.first()?.flow, now),
-            _ => None,
-        }
+        let read = match call {
+            NodeCall::Append(append, _) => return self.note_flow(append.flow, now),
+            NodeCall::Read(read, _) => read,
+            NodeCall::Gather(gather, _) => gather.reads.first()?,
+            _ => return None,
+        };
+        (read.class == Class::Client).then(|| self.note_flow(read.flow, now))?
     }
 
     fn note_flow(&self, flow: Flow, now: Instant) -> Option<Streams> {
