@@ -29,6 +29,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [cutting-the-log](cutting-the-log.md): taking a snapshot of a busy volume without making a write wait
 - [deleted-volumes](deleted-volumes.md): keeping a deleted volume for a while, renaming one in use, and quotas across cells
 - [fast-tls](fast-tls.md): a cheaper signature, TLS on other threads, TLS 1.2, and what bounds one volume
+- [few-busy-volumes](few-busy-volumes.md): why some loads seemed slower than in 0.3.1, flushes that took a small volume's whole log, lone reads, and a flat profile of real requests
 - [floods](floods.md): sharing a gateway's network and threads, by holding floods to a rate
 - [frozen-nodes](frozen-nodes.md): finding a frozen node by its silence, and what a rolling restart waited for
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
@@ -677,6 +678,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [What must wait for a controller](bugs/waits-in-an-outage.md)
 - [Some warnings of status reached no alert (P145)](bugs/warnings-without-alerts.md)
 - [A sector that failed for a while lost its block for good](bugs/weak-sectors.md)
+- [A small volume's whole log was flushed for a little garbage, and lone reads woke every node](bugs/whole-log-flushed.md)
 - [Asking for wider stripes turned stripes into copies](bugs/wide-stripe-doubled-the-space.md)
 - [A very wide stripe hung the controller](bugs/wide-stripe-hangs-the-controller.md)
 - [`recover --without` failed although it had worked](bugs/without-running-nodes.md)
