@@ -15,7 +15,7 @@ const REPAIRS_PER_IDLE_NODE: usize = 4;
 
 impl Repairs {
     pub(super) fn relieve_stragglers(&mut self, env: &mut Resources) {
-        let (now, nodes) = (env.cx.now, &*env.nodes);
+        let (now, nodes) = (env.cx.now, env.nodes);
         let idle = nodes.survivors(now).filter(|(id, _)| !self.ready.contains_key(id)).count();
         let is_behind = |&id: &NodeId| {
             nodes[id].is_reported_late()
