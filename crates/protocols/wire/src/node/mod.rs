@@ -339,7 +339,7 @@ pub struct ListHeat {
 }
 
 /// Lists the same slots as [`ListHeat`], so that the piece which replaces this one can be given their heat. They
-/// become the first to be evicted once that piece should be ready.
+/// then become the first to be evicted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakeHeat {
     pub piece: PieceId,

@@ -37,9 +37,6 @@ use crate::store::{Observer, Store};
 
 /// How often the heat of appends that the store refused is dropped.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(30);
-/// A job on busy spindles has usually ended after this long, and so much more for each slot of its piece.
-const SHORTEST_JOB: Duration = Duration::from_secs(2);
-const JOB_TIME_PER_SLOT: Duration = Duration::from_micros(500);
 
 pub struct FlashCache {
     host: Host,
@@ -54,8 +51,6 @@ pub struct FlashCache {
     journaled: RefCell<JournaledHeat>,
     /// Each pair is a piece of this node's, and another of the same stripe of which it may have slots.
     ties: RefCell<BTreeSet<(PieceId, PieceId)>>,
-    /// The pieces whose heat a job has taken, and which have yet to be demoted.
-    being_replaced: RefCell<BTreeSet<PieceId>>,
     pub benefit: RefCell<Benefit>,
     bulk_budget: RefCell<BulkBudget>,
     pub hits: Cell<u64>,
@@ -77,7 +72,6 @@ impl FlashCache {
             displaced: RefCell::default(),
             journaled: RefCell::default(),
             ties: RefCell::default(),
-            being_replaced: RefCell::default(),
             benefit: RefCell::default(),
             bulk_budget: RefCell::default(),
             hits: Cell::new(0),
@@ -236,20 +230,10 @@ impl FlashCache {
         listed
     }
 
-    /// Like [`FlashCache::list_heat`], and makes the slots the first to be evicted once the job that asks should have ended.
-    /// Clients read them here until then.
-    pub fn take_heat(self: &Rc<Self>, piece: PieceId) -> Vec<(u32, Heat)> {
+    /// Like [`FlashCache::list_heat`], and makes the slots the first to be evicted.
+    pub fn take_heat(&self, piece: PieceId) -> Vec<(u32, Heat)> {
         let listed = self.list_heat(piece);
-        if let Some(last) = listed.iter().map(|&(at, _)| at).max()
-            && self.being_replaced.borrow_mut().insert(piece)
-        {
-            let cache = self.clone();
-            self.host.spawn(async move {
-                cache.host.sleep(SHORTEST_JOB + JOB_TIME_PER_SLOT * last).await;
-                cache.being_replaced.borrow_mut().remove(&piece);
-                cache.demote(piece);
-            });
-        }
+        self.demote(piece);
         listed
     }
 

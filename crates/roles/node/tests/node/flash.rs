@@ -110,20 +110,6 @@ fn a_slot_that_is_written_warm_or_read_hot_stays_on_flash_unless_it_is_invalidat
     assert_eq!(rig.next_heartbeat().load.cached_bytes, 0);
 }
 
-#[test]
-fn slots_whose_heat_a_job_has_taken_stay_hot_while_it_runs_and_no_longer() {
-    let rig = throttled();
-    rig.put(1, 64).unwrap();
-    promote(&rig, 1, 10..11);
-    rig.world.run_for(SECOND);
-    assert_eq!(rig.call(&TakeHeat { piece: PieceId(1) }), [(10, HOT)]);
-    let is_hot_after = |time| {
-        rig.world.run_for(time);
-        rig.call(&ListHeat { piece: PieceId(1) }) == [(10, HOT)]
-    };
-    assert_eq!([SECOND, 3 * SECOND].map(is_hot_after), [true, false]);
-}
-
 /// Asks for slot 5 of a piece that is unreachable, whose only other copy is piece 2 on this very node.
 fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
     let pieces = vec![(PieceId(1), None), (PieceId(2), Some("node:1".into()))];
