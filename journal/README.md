@@ -458,6 +458,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A tenant could tell another's name while its cell was down (S9)](bugs/names-of-other-tenants.md)
 - [An attachment in a new cell was refused for good](bugs/new-cell-refuses-hosts.md)
 - [A new policy disconnected a volume's only client](bugs/new-policy-disconnects.md)
+- [Nodes dropped what they had decoded for a lost one](bugs/new-recorders-dropped-what-they-kept-for-a-lost-node.md)
 - [A gateway near its cap on files moves volumes to a thread where they hang](bugs/new-thread-lacks-files.md)
 - [Nine bad pages that held nothing cost a whole spindle](bugs/nine-bad-pages.md)
 - [No alert paged when all the controllers of one cell were down (R12)](bugs/no-page-for-a-dead-cell.md)
@@ -536,7 +537,6 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [While the store was slow, a renamed volume's VM was told that it did not exist (W6)](bugs/renamed-attachment.md)
 - [Added disks stayed out of service after names had changed](bugs/renamed-disks.md)
 - [A renewal under a new authority cut its role off](bugs/renewal-drops-an-authority.md)
-- [A repair took hot blocks off flash before their new piece was ready](bugs/repair-evicted-what-it-was-replacing.md)
 - [After two losses, a full cell refused trims, and withdrew its bound (P20, P5)](bugs/repair-takes-all-room.md)
 - [A gateway filled a slow link with appends that it had given up on (P14, P15)](bugs/repeated-appends.md)
 - [A repeated command acted on a second volume (L10)](bugs/repeated-commands.md)

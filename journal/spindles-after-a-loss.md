@@ -26,7 +26,7 @@ A trial build wrote a line for each slow request, seek, handshake, round of dest
 
 The rest of the first 5 s has 550 to 800 more. Two thirds of those wait for the first decode of their stretch, and the others are the usual misses. Those decodes need four seeks each, and the spindles are 90% busy.
 
-When the repair began, the hottest blocks missed again, since [it had them evicted](bugs/repair-evicted-what-it-was-replacing.md).
+When the repair began, the hottest blocks missed again, since [caches were replaced by smaller ones](bugs/new-recorders-dropped-what-they-kept-for-a-lost-node.md).
 
 ## Where the spindles' time went
 
@@ -53,6 +53,7 @@ The last would double the memory of rounds at true size, and was not kept. A str
 |---|---|---|---|---|
 | Before | 100 | 7,057 | 6.3 | 93 to 96 |
 | With a large table, and destaging in order | 17 | 673 | 2.4 | 90 to 92 |
+| The same, on a quieter machine | 14 | 792 | 1.04 | 84 to 88 |
 
 The gateway saw only 1.0% of slow reads in the second row. The others took under 10 ms by its clock and more by the client's, which is a lack of cores.
 

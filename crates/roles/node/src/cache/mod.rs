@@ -110,6 +110,7 @@ impl FlashCache {
                 let credit = self.left_credit.borrow_mut().remove(&region.identity);
                 let index = self.left_indexes.borrow_mut().remove(&region.identity);
                 let shard = Shard::new(&self.host, region, lent_bytes);
+                shard.substituted.replace(self.ties.borrow().iter().map(|&(_, other)| other).collect());
                 shard
                     .displaced
                     .replace(self.displaced.borrow_mut().remove(&shard.region.identity).unwrap_or_default());

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use weir_cache::{SAVED_PAGE_BYTES, SavedPosition};
+use weir_core::slot::MAX_STORED_SLOTS;
 use weir_host::device::aligned_buffer;
 use weir_wire::node::Class;
 
@@ -73,6 +74,7 @@ impl Shard {
             Some(pages) => _ = self.restore_from(store, SavedPosition::default(), &pages),
             None => _ = self.restore_pages(store).await,
         }
+        self.substituted.take();
         let mut cache = self.cache.borrow_mut();
         cache.end_restoring();
         tracing::info!(slots = cache.cached_slots(), "restored the flash cache's index");
@@ -91,7 +93,9 @@ impl Shard {
 
     /// Returns where the next page begins, unless the last has been restored.
     fn restore_from(&self, store: &Store, position: SavedPosition, pages: &[u8]) -> Option<SavedPosition> {
-        let length_of = |piece| store.destaged_slots(piece).unwrap_or(0);
+        let of_another =
+            |piece| if self.substituted.borrow().contains(&piece) { MAX_STORED_SLOTS } else { 0 };
+        let length_of = |piece| store.destaged_slots(piece).unwrap_or_else(|| of_another(piece));
         pages.chunks(SAVED_PAGE_BYTES).try_fold(position, |position, page| {
             self.cache.borrow_mut().restore_page(position, self.layout.salt(), page, length_of)
         })

@@ -1,6 +1,7 @@
 //! The part of the cache that is on one flash device.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -33,6 +34,8 @@ pub struct Shard {
     pub(super) is_retired: Cell<bool>,
     /// The hot runs that lay beyond its end in the shard before it, and have yet to be fetched again.
     pub(super) displaced: RefCell<Vec<(Run, Heat)>>,
+    /// The other nodes' pieces of which the shard before it may have had slots. This is emptied once the index is restored.
+    pub(super) substituted: RefCell<BTreeSet<PieceId>>,
 }
 
 impl Shard {
@@ -52,6 +55,7 @@ impl Shard {
             is_writing: Cell::new(false),
             is_retired: Cell::new(false),
             displaced: RefCell::default(),
+            substituted: RefCell::default(),
         })
     }
 

@@ -9,6 +9,7 @@ use weir_core::{Heat, PieceId, Promotion, Scheme};
 use weir_device::DeviceConfig;
 use weir_wire::node::*;
 
+use crate::recorder::record;
 use crate::rig::*;
 
 const HOT: Heat = Heat::of_reads(5);
@@ -110,6 +111,19 @@ fn a_slot_that_is_written_warm_or_read_hot_stays_on_flash_unless_it_is_invalidat
     assert_eq!(rig.next_heartbeat().load.cached_bytes, 0);
 }
 
+fn put_other_copy(rig: &Rig) {
+    let put = Put {
+        piece: PieceId(2),
+        capacity_slots: 16,
+        at: 0,
+        last: true,
+        class: Class::Background,
+        heat: Vec::new(),
+        is_urgent: Default::default(),
+    };
+    rig.wait(rig.link.call_with(&put, slots(1, 0..16))).unwrap();
+}
+
 /// Asks for slot 5 of a piece that is unreachable, whose only other copy is piece 2 on this very node.
 fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
     let pieces = vec![(PieceId(1), None), (PieceId(2), Some("node:1".into()))];
@@ -136,19 +150,22 @@ fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
 #[test]
 fn flash_caches_a_piece_of_an_unreachable_node() {
     let rig = throttled();
-    let put = Put {
-        piece: PieceId(2),
-        capacity_slots: 16,
-        at: 0,
-        last: true,
-        class: Class::Background,
-        heat: Vec::new(),
-        is_urgent: Default::default(),
-    };
-    rig.wait(rig.link.call_with(&put, slots(1, 0..16))).unwrap();
+    put_other_copy(&rig);
     assert_eq!(rewarm(&rig, 13..15), (Ok(()), slots(1, 5..6)));
     assert!(is_on_flash(&rig, 1, 5..7) && is_on_flash(&rig, 1, 13..15));
     assert_eq!(rig.read(1, 6..8), Err(NodeError::Absent));
+}
+
+/// After a loss, other nodes become recorders just as they have become substitutes.
+#[test]
+fn what_a_substitute_keeps_stays_on_flash_when_the_metadata_takes_part_of_its_cache() {
+    let rig = Rig::new(1, config(32, 32 << 10, true));
+    put_other_copy(&rig);
+    assert_eq!(rewarm(&rig, 13..15).0, Ok(()));
+    rig.world.run_for(2 * SECOND);
+    record(&rig, 1, 0..500_000, 2).unwrap();
+    rig.world.run_for(SECOND);
+    assert_eq!(rig.read(1, 13..15), Ok(()));
 }
 
 #[test]

@@ -50,7 +50,7 @@ fn send(rig: &Rig, ballot: u64, copy: u64, bytes: Range<u64>, revision: Option<u
 }
 
 /// Sends the bytes in parts, of which only the last has a label.
-fn record(rig: &Rig, copy: u64, bytes: Range<u64>, revision: u64) -> Result<(), RecorderError> {
+pub fn record(rig: &Rig, copy: u64, bytes: Range<u64>, revision: u64) -> Result<(), RecorderError> {
     bytes.clone().step_by(100_000).try_for_each(|at| {
         let end = bytes.end.min(at + 100_000);
         rig.wait(send(rig, 1, copy, at..end, (end == bytes.end).then_some(revision)))
