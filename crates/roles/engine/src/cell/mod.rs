@@ -4,7 +4,7 @@
 //! This module is the lowest layer of the gateway, and knows nothing of volumes.
 
 mod controllers;
-mod hedge_budget;
+mod detours;
 mod latency;
 mod lease;
 mod node;
@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use controllers::ControllerProxy;
+pub use detours::Hedge;
 pub use latency::LatencyRecorder;
 pub use lease::Lease;
 pub use node::{Appending, HeatListener, Lane, Listening, Node, Verdict};

@@ -18,18 +18,11 @@ use weir_wire::node::Probe;
 use weir_wire::types::NodeState;
 use weir_wire::{Warning, warning};
 
-use super::hedge_budget::HedgeBudget;
+use super::detours::Detours;
 use super::reach::Reach;
 use super::yardstick::Yardstick;
 use super::{Node, Verdict};
 
-/// Reads that are merely slow may add this share to the load, as requests to other pieces.
-const HEDGE_SHARE: f32 = 0.002;
-/// A thread with few reads would take hours to save up for the next fault, in a cell that has time to spare.
-const HEDGES_PER_SECOND: f32 = 10.0;
-/// Reads that will probably miss flash may add this share, by asking two copies at once. Where many more miss,
-/// that could not save the p99.
-const IMMEDIATE_HEDGE_SHARE: f32 = 0.01;
 const RELAYS_TRIED: usize = 3;
 const IN_REACH_WITHIN: Duration = Duration::from_secs(1);
 
@@ -41,8 +34,6 @@ pub struct Nodes {
     possible_relays: Rc<RefCell<Vec<String>>>,
     yardstick: Rc<Yardstick>,
     reach: Reach,
-    pub hedges: HedgeBudget,
-    pub immediate_hedges: HedgeBudget,
 }
 
 impl Nodes {
@@ -54,8 +45,6 @@ impl Nodes {
             possible_relays: Rc::default(),
             yardstick: Rc::new(Yardstick::new(host)),
             reach: Reach::default(),
-            hedges: HedgeBudget::new(HEDGE_SHARE),
-            immediate_hedges: HedgeBudget::new(IMMEDIATE_HEDGE_SHARE),
         }
     }
 
@@ -185,9 +174,6 @@ impl Nodes {
     /// Decides which nodes are late. It must be called once in each `period`.
     pub fn review_lateness(&self, period: Duration) {
         self.yardstick.review(period);
-        if !self.are_overloaded() {
-            self.hedges.add(HEDGES_PER_SECOND * period.as_secs_f32());
-        }
     }
 
     /// Whether most nodes keep up with their appends. If not, the cell is overloaded, and there is nowhere better to go.
@@ -209,9 +195,8 @@ impl Nodes {
         self.yardstick.note_use();
     }
 
-    pub fn note_read(&self) {
-        self.hedges.note_read();
-        self.immediate_hedges.note_read();
+    pub fn detours(&self) -> &Detours {
+        &self.yardstick.detours
     }
 
     pub fn close_idle_links(&self) {

@@ -11,16 +11,13 @@ use weir_core::NodeId;
 use weir_host::{Host, Instant, Signal};
 use weir_wire::node::{Probe, Served};
 
+use super::detours::Detours;
+use super::node::punctuality::Others;
 use super::node::verdict::SILENT_AFTER;
 use super::{Node, Verdict};
 
 /// An answer that needs no spindle is late after this long, and its node is probed.
 pub const LATE_AFTER: Duration = Duration::from_millis(20);
-/// A hypervisor may take a core away for 50 ms, and that must cost no log and no decoding.
-const LEAST_DEADLINE: Duration = Duration::from_millis(55);
-/// Each node that was only paused when it was given up on makes the deadline as long again, for about this long.
-const FALSE_ALARM_FADES_IN: Duration = Duration::from_secs(1);
-const MOST_FALSE_ALARMS: f32 = 7.0;
 /// The wait for spindles is an average over about this many reads. A disk that hangs answers none, and so adds nothing.
 const READS_REMEMBERED: u32 = 64;
 const LONGEST_SPINDLE_WAIT: Duration = Duration::from_secs(5);
@@ -47,7 +44,7 @@ pub struct Yardstick {
     newest_answered: Cell<Instant>,
     /// When a node was last probed only to have such an answer.
     witness_asked_at: Cell<Instant>,
-    false_alarms: Cell<f32>,
+    pub detours: Detours,
     /// How long nodes have lately taken over reads that needed a spindle.
     spindle_wait: Cell<Duration>,
     is_overloaded: Cell<bool>,
@@ -62,7 +59,7 @@ impl Yardstick {
             changed: Signal::default(),
             newest_answered: Cell::default(),
             witness_asked_at: Cell::default(),
-            false_alarms: Cell::new(0.0),
+            detours: Detours::default(),
             spindle_wait: Cell::default(),
             is_overloaded: Cell::new(false),
             reviews_until_idle: Cell::new(0),
@@ -89,14 +86,21 @@ impl Yardstick {
         self.count(holds) <= self.nodes.borrow().len() / FEW_IS_ONE_IN
     }
 
-    /// Returns for how long a silent node is waited for. It stretches where machines keep pausing.
     pub fn deadline(&self) -> Duration {
-        LEAST_DEADLINE.mul_f32(1.0 + self.false_alarms.get())
+        self.detours.deadline()
     }
 
     pub fn note_false_alarm(&self) {
-        self.false_alarms.update(|alarms| MOST_FALSE_ALARMS.min(alarms + 1.0));
+        self.detours.note_false_alarm();
         self.count_busy_nodes();
+    }
+
+    /// The cell is unsteady once more nodes have lately been slow to answer probes than could be gone around, and until half
+    /// as many have.
+    pub fn count_slow_nodes(&self) {
+        let one_in = MOST_LATE_ONE_IN * if self.detours.is_unsteady() { 2 } else { 1 };
+        let bearable = (self.nodes.borrow().len() / one_in).max(2);
+        self.detours.set_unsteady(self.count(Node::was_lately_slow) > bearable);
     }
 
     /// Returns how long a read may wait for a spindle, beyond the time for which any is waited for.
@@ -163,13 +167,14 @@ impl Yardstick {
     /// Decides which nodes are late. It must be called once in each `period`. In an overload none is.
     pub fn review(&self, period: Duration) {
         let nodes = self.nodes();
-        self.false_alarms.update(|alarms| alarms * (-period.div_duration_f32(FALSE_ALARM_FADES_IN)).exp());
+        self.count_slow_nodes();
+        self.detours.review(period);
         nodes.iter().for_each(|node| node.let_verdict_lapse());
         self.count_busy_nodes();
         if self.is_overloaded() {
             return nodes.iter().for_each(|node| node.forget_lags());
         }
-        review_lags(&nodes);
+        review_lags(&nodes, self.detours.is_unsteady());
         let is_in_use = self.reviews_until_idle.replace(self.reviews_until_idle.get().saturating_sub(1)) > 0;
         // The simulator's random loads seldom find a node late.
         if is_in_use && self.host.buggify() && !nodes.iter().any(|node| node.is_late()) {
@@ -193,19 +198,22 @@ impl Yardstick {
 }
 
 /// Only a few nodes can be late at once. So each is measured against the worst of those that must be kept in any case.
-fn review_lags(nodes: &[Rc<Node>]) {
+fn review_lags(nodes: &[Rc<Node>], is_unsteady: bool) {
     let all_spindles: u64 = nodes.iter().map(|node| node.spindles()).sum();
     for kind in [Probe::Read, Probe::Append] {
         let mut usual = Vec::from_iter(nodes.iter().map(|node| node.usual_lag_seconds(kind)));
         usual.sort_unstable_by(|a, b| b.total_cmp(a));
-        let others_seconds = usual.get((nodes.len() / MOST_LATE_ONE_IN).max(1)).copied().unwrap_or(0.0);
+        let others = Others {
+            seconds: usual.get((nodes.len() / MOST_LATE_ONE_IN).max(1)).copied().unwrap_or(0.0),
+            are_unsteady: is_unsteady,
+        };
         let mut late = Vec::from_iter(nodes.iter().filter(|node| node.is_late()));
         for node in nodes {
             late.retain(|other| other.id != node.id);
             let spindles: u64 = late.iter().chain([&node]).map(|node| node.spindles()).sum();
             let is_bearable = late.len() < nodes.len() / MOST_LATE_ONE_IN
                 && spindles * 100 <= all_spindles * MOST_LATE_SPINDLES_PERCENT;
-            node.review(kind, others_seconds, late.is_empty() || is_bearable);
+            node.review(kind, others, late.is_empty() || is_bearable);
             late.extend(Some(node).filter(|node| node.is_late()));
         }
     }

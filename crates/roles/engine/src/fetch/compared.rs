@@ -99,7 +99,7 @@ impl ExtentReader {
     /// Returns once the read's node, or the disk that it waits for, counts as having failed.
     async fn until_away(&self, read: &PieceRead) {
         if !read.node.is_ejected() {
-            read.node.while_responsive(self.until_stuck()).await;
+            read.node.while_responsive(self.until_stuck(read)).await;
         }
     }
 }

@@ -14,6 +14,7 @@ use weir_wire::node::{Class, Probe};
 use weir_wire::types::slow::Stage;
 
 use super::{ExtentReader, Failure, PieceRead};
+use crate::cell::{Hedge, Lane};
 use crate::extents::{ExtentLayout, Location};
 use crate::stopwatch;
 
@@ -23,6 +24,7 @@ const MAX_HEDGED_TEMPLATE_SLOTS: u32 = 8;
 /// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
+const STUCK_IN_DEBT_AFTER: Duration = Duration::from_secs(2);
 /// A cleaner's read goes last at a busy spindle, and may wait this long there. To decode it would only make four more.
 const BACKGROUND_QUEUE: Duration = Duration::from_secs(2);
 
@@ -43,34 +45,50 @@ impl ExtentReader {
         piece_read: &PieceRead,
         direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
     ) -> Result<Bytes, Failure> {
-        let cost = self.extent_for(first, piece_read)?.layout.scheme().data_pieces();
+        let pieces = self.extent_for(first, piece_read)?.layout.scheme().data_pieces();
         let is_time = async {
-            if self.may_hedge(first, piece_read) && self.nodes().hedges.spend(cost) {
+            if self.may_hedge(first, piece_read) && self.nodes().detours().may_hedge(Hedge::Late, pieces) {
                 piece_read.node.suspect(Probe::Read);
             } else if piece_read.read.class == Class::Background {
-                let is_stuck = self.host().sleep(BACKGROUND_QUEUE).then(|()| self.until_stuck());
+                let is_stuck = self.host().sleep(BACKGROUND_QUEUE).then(|()| self.until_stuck(piece_read));
                 piece_read.node.unless_stopped(is_stuck).await;
+            } else if piece_read.read.class == Class::Client && piece_read.waits_out_pauses() {
+                piece_read.node.unless_stopped(self.until_stuck(piece_read)).await;
             } else {
-                select(pin!(piece_read.node.found_unresponsive()), pin!(self.until_stuck())).await;
+                select(pin!(piece_read.node.found_unresponsive()), pin!(self.until_stuck(piece_read))).await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await
     }
 
-    /// A long read of a template is probably being made by every gateway, and all of their hedges would reach the spindles.
+    /// A large read, or one of many, is late by its own doing. A long read of a template is probably being made by every
+    /// gateway, and all of their hedges would reach the spindles.
     fn may_hedge(&self, first: Location, piece_read: &PieceRead) -> bool {
-        piece_read.read.class == Class::Client
+        (piece_read.read.class, piece_read.lane) == (Class::Client, Lane::Urgent)
             && (piece_read.read.count <= MAX_HEDGED_TEMPLATE_SLOTS
                 || !self.extents.is_template(first.extent()))
     }
 
-    /// One disk can hang while its node answers every probe, and a read that waits far longer than others do is taken to be
-    /// on such a disk. That is not so while many nodes are slow, which more reads would only make worse.
-    pub(super) async fn until_stuck(&self) {
-        let began = self.host().now();
-        self.host().sleep(STUCK_AFTER).await;
-        while self.nodes().are_overloaded() || self.host().now() - began < self.nodes().longest_queue() {
-            self.host().sleep(STUCK_AFTER).await;
+    /// One disk can hang while its node answers every probe, and a read that the node keeps for far longer than others is taken
+    /// to be on such a disk. Time in the connection does not count, since other pieces would queue in theirs too.
+    pub(super) async fn until_stuck(&self, piece_read: &PieceRead) {
+        let (host, nodes, began) = (self.host(), self.nodes(), self.host().now());
+        let must_wait = || {
+            let waited = host.now() - began;
+            waited < nodes.longest_queue() || (nodes.detours().is_in_debt() && waited < STUCK_IN_DEBT_AFTER)
+        };
+        loop {
+            host.sleep(STUCK_AFTER).await;
+            if must_wait() {
+                continue;
+            }
+            let asked_at = host.now();
+            piece_read.node.drained(piece_read.lane).await;
+            // The answer may have joined the queue just behind the probe's.
+            host.sleep(host.now() - asked_at).await;
+            if !must_wait() {
+                return;
+            }
         }
     }
 
@@ -87,7 +105,7 @@ impl ExtentReader {
             && piece_read.read.class == Class::Client
             && !self.extents.is_template(first.extent())
             && has_copies()
-            && self.nodes().immediate_hedges.spend(1)
+            && self.nodes().detours().may_hedge(Hedge::Immediate, 1)
     }
 
     /// Returns whichever comes first: the `direct` answer, or that of a hedged read which starts when `is_time`
@@ -191,7 +209,9 @@ impl ExtentReader {
     ) -> Result<Bytes, Failure> {
         let mut peers = self.peers_of(&extent.layout, piece_read);
         let is_unavailable = cause == DegradedCause::Unavailable || piece_read.node.is_ejected();
-        match extent.layout.scheme() {
+        let scheme = extent.layout.scheme();
+        piece_read.node.note_read_elsewhere(piece_read.read.count * scheme.data_pieces() as u32);
+        match scheme {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.
                 let promotion = piece_read.read.promotion.filter(|_| is_unavailable);

@@ -176,9 +176,18 @@ impl PieceRead {
         }
     }
 
-    /// Whether the other pieces are asked first. Background work can wait for a node that is late or has paused.
+    /// Whether the other pieces are asked first.
     pub fn starts_elsewhere(&self) -> bool {
-        if self.read.class == Class::Client { self.node.is_read_around() } else { self.node.has_stopped() }
+        if self.waits_out_pauses() { self.node.has_stopped() } else { self.node.is_read_around() }
+    }
+
+    /// Background work can wait for a node that is late or has paused. A guest's large or many reads wait out a pause where
+    /// other nodes pause too, since four times as many reads would meet those.
+    fn waits_out_pauses(&self) -> bool {
+        self.read.class != Class::Client
+            || (self.lane != Lane::Urgent
+                && self.node.is_in_unsteady_cell()
+                && !self.node.is_late_with_reads())
     }
 
     /// A node whose queue is full is asked again, and so counts as late. To decode its piece would fill the others' too.
@@ -192,6 +201,8 @@ impl PieceRead {
             loop {
                 match pending.await {
                     Ok((Err(NodeError::Busy), _)) => node.host().sleep(WHILE_BUSY.after(refusals)).await,
+                    // The node has just answered on another path.
+                    Err(LinkError::Rerouted) if refusals == 0 => {}
                     answer => return answer,
                 }
                 (pending, refusals) = (node.call_in(lane, &call), refusals + 1);
@@ -317,7 +328,7 @@ impl ExtentReader {
         if piece_read.read.count < count {
             return Box::pin(self.fetch_in_two(first, piece_read.read.count, count, options)).await;
         }
-        self.nodes().note_read();
+        self.nodes().detours().note_read(count);
         if self.must_compare(first.extent()) {
             return Box::pin(self.read_compared(first, piece_read, options)).await;
         }

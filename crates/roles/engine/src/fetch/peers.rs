@@ -81,7 +81,7 @@ impl ExtentReader {
                 events.push(
                     piece_read
                         .node
-                        .while_responsive(self.until_stuck())
+                        .while_responsive(self.until_stuck(piece_read))
                         .map(|_| Event::Stalled(piece_read.index))
                         .boxed_local(),
                 );

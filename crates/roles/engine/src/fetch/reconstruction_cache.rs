@@ -58,6 +58,7 @@ impl ExtentReader {
     async fn until_substitute_is_late(&self, peers: &[PieceRead]) {
         let asked = peers.iter().filter(|peer| !peer.node.is_ejected());
         let failures = asked.map(|peer| peer.node.while_responsive(std::future::pending::<()>()).map(drop));
-        select_all(failures.map(FutureExt::boxed_local).chain([self.until_stuck().boxed_local()])).await;
+        select_all(failures.map(FutureExt::boxed_local).chain([self.until_stuck(&peers[0]).boxed_local()]))
+            .await;
     }
 }

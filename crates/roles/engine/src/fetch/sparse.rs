@@ -44,7 +44,7 @@ impl ExtentReader {
         };
         let reads = wanted.chunk_by(|one, next| one + 1 == *next).map(read_of).collect();
         let wanted_bytes = bytes_of(wanted.len() as u32);
-        self.nodes().note_read();
+        self.nodes().detours().note_read(wanted.len() as u32);
         let mut direct = pin!(whole.send(Gather { reads }).map(|answer| match answer {
             Ok((Ok(_), slots)) if slots.len() as u64 == wanted_bytes => Ok(slots),
             other => Err(failure_of(&whole.node, other)),

@@ -135,7 +135,7 @@ impl Reader {
         patience: Duration,
         harvest: &RefCell<Harvest>,
     ) -> Result<(), BrokenOff> {
-        reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
+        wanted.iter().for_each(|it| self.ownership.cell.nodes.detours().note_read(it.span.slots));
         let call = Gather { reads: reads.iter().map(|read| read.piece_read.read).collect() };
         let (reply, host) = (node.call_in(self.ownership.lane_for(slots), &call), &self.ownership.host);
         let wanted = Arc::new(wanted);

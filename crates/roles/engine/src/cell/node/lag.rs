@@ -12,7 +12,7 @@ use weir_host::Instant;
 use weir_wire::node::{Probe, Served};
 
 use super::Node;
-use super::punctuality::{Lags, Punctuality};
+use super::punctuality::{Lags, Others, Punctuality};
 
 const WATCHED_FOR_REVIEWS: u32 = 2;
 /// A node that takes longer is left to its own [probes](super::probing).
@@ -90,15 +90,12 @@ impl Node {
         record.get().usual_seconds_with(lags.get())
     }
 
-    pub(in crate::cell) fn review(&self, kind: Probe, others_seconds: f32, may_become_late: bool) {
+    pub(in crate::cell) fn review(&self, kind: Probe, others: Others, may_become_late: bool) {
         let Account { lags, record } = self.account(kind);
         // A crowded journal is a matter of load. Logs go round it too, but not at the cost of room.
         let is_excused = kind == Probe::Append && self.has_crowded_journal();
-        let before = record.replace(record.get().after_review(
-            lags.take(),
-            others_seconds,
-            may_become_late && !is_excused,
-        ));
+        let before =
+            record.replace(record.get().after_review(lags.take(), others, may_become_late && !is_excused));
         if before.is_late() != record.get().is_late() {
             let is_late = record.get().is_late();
             tracing::info!(node = self.name(), ?kind, is_late, "a node's lag behind the others has changed");

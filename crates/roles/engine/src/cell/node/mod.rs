@@ -2,6 +2,7 @@
 //! or append to it. The gateway's own judgement is its [`verdict`].
 
 mod absence;
+mod draining;
 mod invalidations;
 mod lag;
 mod probing;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use absence::Absence;
 use bytes::Bytes;
+use draining::Draining;
 use invalidations::DeadRange;
 pub use invalidations::{HeatListener, Listening};
 use lag::LagAccounts;
@@ -72,6 +74,8 @@ pub struct Node {
     distance: Cell<Distance>,
     links: RefCell<Links>,
     probes: Probes,
+    /// There is one for each lane.
+    draining: [Draining; 3],
     absence: Absence,
     lag: LagAccounts,
     awaited: RefCell<Awaited>,
@@ -119,6 +123,7 @@ impl Node {
             distance: Cell::new(Distance::Far),
             links: RefCell::new(Links::new(|| Link::new(host, ""))),
             probes: Probes::default(),
+            draining: Default::default(),
             appended_at: Cell::default(),
             above_watermark_until: Cell::default(),
             unanswered_slots: Cell::new(0),
@@ -150,6 +155,9 @@ impl Node {
         {
             self.forget_lags();
             self.restarted.raise();
+        }
+        if self.is_up() && view.state != NodeState::Up {
+            self.yardstick.detours.forgive();
         }
         self.view.replace(Some(view));
     }
@@ -266,6 +274,7 @@ impl Node {
     pub fn append(self: &Rc<Self>, lane: Lane, call: &Append, slots: Protected) -> Appending {
         let count = slot::count(&slots);
         self.unanswered_slots.update(|unanswered| unanswered + count);
+        self.yardstick.detours.note_useful(count);
         Appending { node: self.clone(), answer: self.send_slots(lane, call, slots), count }
     }
 
@@ -273,6 +282,18 @@ impl Node {
     pub(super) fn heard_at(&self) -> Instant {
         let Links { urgent, bulk, background } = &*self.links.borrow();
         urgent.heard_at().max(bulk.heard_at()).max(background.heard_at()).unwrap_or_default()
+    }
+
+    /// Notes that other nodes are asked for so many slots in place of this one. That is a [detour](super::detours) unless it is
+    /// known to be needed.
+    pub fn note_read_elsewhere(&self, slots: u32) {
+        if self.is_up() && !self.is_late_with_reads() && !self.is_in_maintenance() {
+            self.yardstick.detours.note_detour(slots);
+        }
+    }
+
+    pub fn is_in_unsteady_cell(&self) -> bool {
+        self.yardstick.detours.is_unsteady()
     }
 
     pub fn distance(&self) -> Distance {

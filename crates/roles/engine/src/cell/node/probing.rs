@@ -10,7 +10,7 @@ use futures::future::{Either, select};
 use weir_host::{Instant, Outage};
 use weir_wire::node::Probe;
 
-use super::verdict::{SILENT_AFTER, Wait};
+use super::verdict::{SILENT_AFTER, SURELY_BEHIND_AFTER, Wait};
 use super::{Node, Verdict};
 use crate::cell::yardstick::LATE_AFTER;
 
@@ -23,6 +23,8 @@ const PROBE_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(500);
 /// A node that is unresponsive for less than this may only have been paused, as by its hypervisor or a full link.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
+/// A slow probe is remembered for this long, and for as long again as it took, since the next is put off by that.
+const SLOWNESS_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// A journal that has been behind must pass this many probes in a row.
 const PROBES_TO_CATCH_UP: u32 = 3;
 
@@ -37,6 +39,7 @@ pub struct Probes {
     hold_until: [Cell<Instant>; 2],
     /// When the newest small read that the node has answered was sent.
     pub(super) newest_served: Cell<Instant>,
+    was_slow_until: Cell<Instant>,
     /// When it last answered a probe that had been given up on.
     pub(super) false_alarm_at: Cell<Option<Instant>>,
     /// When the probe of reads was sent, while it has neither been answered nor failed.
@@ -194,10 +197,11 @@ impl Node {
             if has_passed {
                 outage.note_success(self.host.now());
                 self.yardstick.note_answered(sent_at);
-                if worst == Verdict::Away && !self.is_late() {
+                self.note_probe_answered(sent_at);
+                if worst == Verdict::Away && (!self.is_late() || self.yardstick.detours.is_unsteady()) {
                     self.note_false_alarm(sent_at, has_trickled);
                 }
-                let is_busy = took >= deadline && worst != Verdict::Away;
+                let is_busy = took >= deadline.min(SURELY_BEHIND_AFTER) && worst != Verdict::Away;
                 self.conclude(if is_busy { Verdict::Behind } else { Verdict::Prompt });
                 let has_had_no_load = worst == Verdict::Away && !self.yardstick.is_overloaded();
                 return if has_had_no_load {
@@ -218,6 +222,21 @@ impl Node {
         Duration::ZERO
     }
 
+    pub(super) fn note_probe_answered(&self, sent_at: Instant) {
+        let now = self.host.now();
+        if now - sent_at >= LATE_AFTER {
+            self.probes
+                .was_slow_until
+                .update(|until| until.max(now + SLOWNESS_REMEMBERED_FOR + (now - sent_at)));
+            self.yardstick.count_slow_nodes();
+        }
+    }
+
+    /// Whether it has lately answered a probe late, or is late with one now although it is heard from.
+    pub(in crate::cell) fn was_lately_slow(&self) -> bool {
+        self.host.now() < self.probes.was_slow_until.get() || self.is_busy()
+    }
+
     /// Notes the answer to a probe that had been given up on. If that keeps happening to this node alone, it is at fault. Its
     /// lags would take seconds to show that, since it is seldom asked.
     fn note_false_alarm(&self, sent_at: Instant, has_trickled: bool) {
@@ -226,17 +245,18 @@ impl Node {
         if is_relapse && self.is_alone_in_trouble() && self.yardstick.count(Node::is_late) == 0 {
             self.probes.false_alarm_at.set(None);
             self.make_late();
-        } else if !has_trickled {
+        } else if !has_trickled || self.yardstick.detours.is_unsteady() {
             self.yardstick.note_false_alarm();
         }
     }
 
     fn is_alone_in_trouble(&self) -> bool {
-        self.yardstick.are_few(|it| {
-            it.id != self.id
-                && it.is_up()
-                && (it.shows_overload() || it.probes.of_reads.get() != Verdict::Prompt)
-        })
+        !self.yardstick.detours.is_unsteady()
+            && self.yardstick.are_few(|it| {
+                it.id != self.id
+                    && it.is_up()
+                    && (it.shows_overload() || it.probes.of_reads.get() != Verdict::Prompt)
+            })
     }
 
     fn judge_wait(&self, sent_at: Instant, was_slow: bool) -> Verdict {
@@ -265,7 +285,8 @@ impl Node {
         let (fail_since, mut passes_owed) = (&self.probes.appends_fail_since, 1);
         while !self.is_dismissed.get() {
             let (sent_at, mut answer) = (self.host.now(), self.call(&Probe::Append));
-            let in_time = self.host.timeout(self.yardstick.deadline(), &mut answer).await;
+            let in_time =
+                self.host.timeout(self.yardstick.deadline().min(SURELY_BEHIND_AFTER), &mut answer).await;
             if matches!(in_time, Ok(Ok((Ok(()), _)))) {
                 self.appended_at.set(self.host.now());
                 passes_owed -= 1;

@@ -10,6 +10,8 @@ use std::time::Duration;
 const LEAST_LAG: Duration = Duration::from_millis(4);
 /// A node that stops for 20 ms three times a second has this mean lag, and makes one request in thirty slow.
 const LEAST_MEAN_LAG_SECONDS: f32 = 0.0005;
+/// Where many nodes keep pausing, each has spells like that. Only one with this mean lag makes most of its requests slow.
+const LEAST_MEAN_LAG_SECONDS_IF_UNSTEADY: f32 = 0.01;
 /// To go around a node takes four reads for one, so that pays only if it lags far more than those do.
 const TIMES_THE_OTHERS: f32 = 6.0;
 /// The usual lag is an average over about two seconds.
@@ -42,6 +44,14 @@ impl Lags {
     fn mean_seconds(self) -> f32 {
         self.total.as_secs_f32() / self.answers.max(1) as f32
     }
+}
+
+/// What a node is measured against.
+#[derive(Clone, Copy)]
+pub struct Others {
+    /// Their usual lag.
+    pub seconds: f32,
+    pub are_unsteady: bool,
 }
 
 /// The record of one node, for either reads or appends.
@@ -78,13 +88,13 @@ impl Punctuality {
         }
     }
 
-    /// Takes in the node's `own` lags, and the usual lag of the others. It becomes late only if it `may`.
+    /// Takes in the node's `own` lags. It becomes late only if it `may`.
     #[must_use]
-    pub fn after_review(mut self, own: Lags, others_seconds: f32, may: bool) -> Self {
+    pub fn after_review(mut self, own: Lags, others: Others, may: bool) -> Self {
         self.usual_seconds = self.usual_seconds_with(own);
-        if own.mean_seconds() >= LEAST_MEAN_LAG_SECONDS
-            && self.usual_seconds >= TIMES_THE_OTHERS * others_seconds
-        {
+        let least =
+            if others.are_unsteady { LEAST_MEAN_LAG_SECONDS_IF_UNSTEADY } else { LEAST_MEAN_LAG_SECONDS };
+        if own.mean_seconds() >= least && self.usual_seconds >= TIMES_THE_OTHERS * others.seconds {
             (self.marks, self.good_reviews) = (MARKS_TO_BE_LATE.min(self.marks + MARKS_PER_BAD_REVIEW), 0);
         } else {
             (self.marks, self.good_reviews) =
@@ -107,7 +117,8 @@ mod tests {
 
     fn after(record: Punctuality, reviews: u32, own_ms: u64, others_ms: u64) -> Punctuality {
         let own = Lags::default().with(Duration::from_millis(own_ms));
-        (0..reviews).fold(record, |record, _| record.after_review(own, others_ms as f32 / 1e3, true))
+        let others = Others { seconds: others_ms as f32 / 1e3, are_unsteady: false };
+        (0..reviews).fold(record, |record, _| record.after_review(own, others, true))
     }
 
     #[test]

@@ -14,6 +14,8 @@ use super::probing::LONGEST_PROBE;
 
 /// A node that has been probed is silent after this long without a sign of life.
 pub const SILENT_AFTER: Duration = Duration::from_millis(12);
+/// A probe that takes this long has met a queue, however far pauses have stretched the deadline.
+pub const SURELY_BEHIND_AFTER: Duration = Duration::from_millis(220);
 /// Flash that works has answered within this many deadlines, however long its queue.
 const DEADLINES_UNTIL_STALLED: u32 = 3;
 /// In an overload a node may be silent for this many, behind what others have sent it.
@@ -54,17 +56,21 @@ pub struct Wait {
 
 impl Wait {
     pub fn verdict(self, deadline: Duration) -> Verdict {
-        let patience = if self.is_overloaded { deadline * DEADLINES_IN_AN_OVERLOAD } else { deadline };
+        let patience = if self.is_overloaded {
+            LONGEST_PROBE.min(deadline * DEADLINES_IN_AN_OVERLOAD)
+        } else {
+            deadline
+        };
         let longest = match () {
             _ if self.is_alone => deadline,
-            _ if self.is_passed_over => deadline * DEADLINES_UNTIL_STALLED,
+            _ if self.is_passed_over => LONGEST_PROBE.min(deadline * DEADLINES_UNTIL_STALLED),
             _ => LONGEST_PROBE,
         };
         match () {
             _ if self.silent_for >= if self.is_overtaken { patience } else { LONGEST_PROBE } => Verdict::Away,
             _ if self.waited >= longest && !self.is_overloaded => Verdict::Away,
             _ if self.is_overtaken && !self.is_overloaded => Verdict::Silent,
-            _ if self.waited >= deadline => Verdict::Behind,
+            _ if self.waited >= deadline.min(SURELY_BEHIND_AFTER) => Verdict::Behind,
             _ => Verdict::Prompt,
         }
     }
