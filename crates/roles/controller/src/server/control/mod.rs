@@ -42,12 +42,13 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
     }
 }
 
-/// Whether it is one of the frequent calls that no client waits for.
+/// Whether it is one of the frequent calls that no client waits for. A takeover waits for its seal, but only once.
 fn can_wait(call: &ControlCall) -> bool {
     match call {
         ControlCall::Open(open, _) => open.waiting_slots == 0,
         ControlCall::Renew(..)
         | ControlCall::Seal(..)
+        | ControlCall::SealPromptly(..)
         | ControlCall::Commit(..)
         | ControlCall::OpenOutput(..)
         | ControlCall::DropOutput(..)

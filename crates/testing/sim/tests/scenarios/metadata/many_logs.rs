@@ -23,7 +23,7 @@ fn many_logs_share_the_rounds_of_the_store_and_a_write_that_needs_an_extent_wait
     let before = counts();
     write_to_all(12);
     let (rounds, opened) = (counts().0 - before.0, counts().1 - before.1);
-    assert!(opened >= 150 && 3 * rounds < 2 * opened, "{opened} extents have taken {rounds} rounds");
+    assert!(opened >= 150 && 4 * rounds < opened, "{opened} extents have taken {rounds} rounds");
 
     let late = Vec::from_iter((200..210).map(create));
     let (late, began) =
