@@ -170,6 +170,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [security](security.md): mutual TLS, and bounds on what a client can hold
+- [single-threads](single-threads.md): where a busy leader's time goes, why its calls gather, and why slow nodes ran on one thread
 - [slow-store](slow-store.md): serving while etcd takes a second for each commit
 - [states-and-actions](states-and-actions.md): how seven partial checks became one table, and what writing it showed
 - [trusted-keys](trusted-keys.md): which known holes in the keys break a promise, and what became of the leads
