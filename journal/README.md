@@ -27,6 +27,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [copies-as-good](copies-as-good.md): what a copy may build on, when a moving volume is given up, and what goes with it
 - [crowds](crowds.md): why thousands of guests that began at once stalled, and what misses wait for
 - [cutting-the-log](cutting-the-log.md): taking a snapshot of a busy volume without making a write wait
+- [delay-feeds-itself](delay-feeds-itself.md): what bounds the decodes of reads that are only delayed
 - [deleted-volumes](deleted-volumes.md): keeping a deleted volume for a while, renaming one in use, and quotas across cells
 - [fast-tls](fast-tls.md): a cheaper signature, TLS on other threads, TLS 1.2, and what bounds one volume
 - [few-busy-volumes](few-busy-volumes.md): why some loads seemed slower than in 0.3.1, flushes that took a small volume's whole log, lone reads, and a flat profile of real requests
@@ -292,6 +293,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One dead link stops a hydrating guest](bugs/dead-link-stops-a-hydrating-guest.md)
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
 - [With one silent name server, nothing could make a new connection (H8)](bugs/dead-name-server.md)
+- [Reads that were only delayed were decoded, which delayed them more](bugs/delay-was-decoded.md)
 - [A deleted volume went on taking writes](bugs/deleted-volume-served-on.md)
 - [A volume that was deleted as its move began came back closed for good](bugs/deleted-while-closing.md)
 - [Deleting one backup destroyed another, after one failed `stat`, one 404 or a list that lagged](bugs/deletion-destroyed-another-backup.md)
