@@ -2,7 +2,7 @@
 <!-- Nodes: what reads and writes wait for after the main job's loss when cores are spare, and destaging in order -->
 
 `real-peak` had 2 to 3% of slow reads in the 5 s after its loss at any rate, and failed at 0.7 of its rate with a write p99 of 203 ms. [The last trace](after-a-loss.md) was made while cores were short.
-**In a quarter of that cell, 0.7 now keeps the limit on writes, and 0.8 does not.** At 0.8 the spindles that are left cannot merge as fast as guests make garbage. Neither rate keeps the limit on slow reads there.
+**In a quarter of that cell, the last run at 0.7 kept the limits on reads and writes, and no run at 0.8 did.** At 0.8 the spindles that are left cannot merge as fast as guests make garbage.
 
 ## How it was traced
 
@@ -24,7 +24,7 @@ A trial build wrote a line for each slow request, seek, handshake, round of dest
 | Before | 553 | 412, and 867 with thirteen nodes |
 | With a large table, and destaging in order | 222 | 153, 161, 218 and 259 |
 
-The rest of the first 5 s has 550 to 800 more. Two thirds of those wait for the first decode of their stretch, and the others are the usual misses. Those decodes need four seeks each, and the spindles are 90% busy.
+The first 5 s as a whole still have 1.6 to 2.6% of slow reads in most runs. After that quarter of a second they have 550 to 800 more. Two thirds of those wait for the first decode of their stretch, and the others are the usual misses. Those decodes need four seeks each, and the spindles are 90% busy.
 
 When the repair began, the hottest blocks missed again, since [caches were replaced by smaller ones](bugs/new-recorders-dropped-what-they-kept-for-a-lost-node.md).
 
@@ -54,6 +54,7 @@ The last would double the memory of rounds at true size, and was not kept. A str
 | Before | 100 | 7,057 | 6.3 | 93 to 96 |
 | With a large table, and destaging in order | 17 | 673 | 2.4 | 90 to 92 |
 | The same, on a quieter machine | 14 | 792 | 1.04 | 84 to 88 |
+| And substitutes keep their slots, on a still quieter one | 11 | 240 | **0.73** | 80 to 85 |
 
 The gateway saw only 1.0% of slow reads in the second row. The others took under 10 ms by its clock and more by the client's, which is a lack of cores.
 
@@ -73,6 +74,8 @@ From then on writers are paced, log extents shrink to a third and cost more seek
 | A put goes to the spindle with the shortest queue | Logs gathered on one spindle and runs on the others, which were then 93% full beside 63. It was worse |
 | A put's sync waits up to 250 ms for a destage's, on busy spindles | It spared at most 5% of the seeks |
 | Garbage may already grow as in a repair while the node is suspect | The allowance did not change |
+
+Half of the cell, with 28 volumes on twenty cores, ran out of room at the same moment, and had a write p99 of 3.8 s. Before its loss the worst seconds had 16 to 28 ms. It was not run without these changes.
 
 So it takes fewer bytes or longer outputs from merges, or less garbage before the loss. The last would cost about a fifth more merging at all times, by estimate, and was not tried. The whole cell has more volumes, and so somewhat more room for garbage.
 

@@ -7,7 +7,7 @@
 **The cause.** After a loss, nodes lend more of their flash to the copy of the metadata. Each time, the cache is replaced by a smaller one that restores the old one's index, and that left out all pieces but the node's own.
 In each of four runs it happened eight times between 5 and 22 s after the loss. The slow reads came in bursts at those moments.
 
-**The fix.** The new cache also restores the slots of the pieces for which the node stands in. It costs nothing.
+**The fix.** The new cache also restores the slots of the pieces for which the node stands in. It costs nothing. From 5 to 20 s after the loss, 13 reads of hot blocks then waited for a decode that no plan had, against 84 to 123 in three runs before.
 
 **A wrong guess.** A repair has the old slots demoted as it starts, so we blamed that. "Keep a replaced piece's slots on flash while its job runs" delayed it by 2 s. Such reads were 178 with it, and 258 and 192 without, which shows no gain, so it was taken out.
 
