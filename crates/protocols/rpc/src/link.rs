@@ -34,8 +34,6 @@ const MAX_PINGS: u32 = 4;
 const PROBE_AFTER: Duration = Duration::from_millis(150);
 /// A server that has just woken up answers on the old path about as soon as on the new one.
 const LAST_CHANCE: Duration = Duration::from_millis(50);
-/// If a new direct connection works, the old one has only lost packets. TCP has sent them again twice by then.
-const RETRANSMITTED_WITHIN: Duration = Duration::from_secs(1);
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 /// How often a relayed link that is in use tries the direct path.
 const RETRY_DIRECT_AFTER: Duration = Duration::from_secs(1);
@@ -418,17 +416,9 @@ impl Connection {
             let mut pause = PROBE_AFTER;
             while is_silent_after(pause).await {
                 let heard = async { while is_silent_after(PROBE_AFTER).await {} };
-                let is_path_sound = Rc::new(Cell::new(false));
-                let _trial = relay.is_none().then(|| {
-                    let (is_sound, connector) = (is_path_sound.clone(), connector.clone());
-                    host.spawn_scoped(async move {
-                        is_sound.set(connector.find_direct_path(server).await.is_some())
-                    })
-                });
                 if let Either::Left((Some(path), _)) =
                     select(pin!(connector.find_other_path(server, relay)), pin!(heard)).await
                     && is_silent_after(LAST_CHANCE).await
-                    && (!is_path_sound.get() || is_silent_after(RETRANSMITTED_WITHIN).await)
                 {
                     self.better_path.replace(Some(path));
                     return LinkError::Rerouted;

@@ -120,21 +120,6 @@ fn a_server_that_was_only_paused_loses_no_call() {
     }
 }
 
-/// TCP waits that long after it has lost the same packet twice.
-#[test]
-fn a_connection_that_stalls_for_a_second_on_a_sound_path_loses_no_call() {
-    let rig = Rig::new();
-    let link = rig.link(Role::Gateway, "server:1");
-    rig.ask(&link).unwrap();
-    for _ in 0..10 {
-        rig.world.slow_down("server", "client", SECOND);
-        let call = link.call(&WhoAmI);
-        rig.world.run_for(SECOND / 20);
-        rig.world.slow_down("server", "client", Duration::ZERO);
-        assert!(rig.world.block_on(call).is_ok() && !link.is_relayed());
-    }
-}
-
 #[test]
 fn a_relay_lends_no_rights_and_leads_only_to_servers_of_the_expected_role() {
     let rig = Rig::new();
