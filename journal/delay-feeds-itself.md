@@ -80,8 +80,8 @@ The second version also ran once on 97 machines, together with other changes. Wi
 - **In an unsteady cell, a node that really freezes is waited for up to 0.9 s,** where it was 0.44 at most. Large reads wait a second longer, unless the controller misses it first. A hung spindle is waited for up to 2 s. A node that is killed is gone around at once, as before.
 - **The first seconds of jitter are not bounded.** A gateway must first see it, and each of the first false alarms decodes all that is under way at its node.
 - A node that is late by itself is still read around without a limit, and cold reads of it cost four.
-- **A dead connection on a sound path is left a second later.** An independent test made all of a gateway's connections go dead at once, as when a firewall loses its state. In four runs, writes waited 2.9 to 5.9 s, where it had been 0.5 to 1.5, since a write meets several connections in turn.
-  We kept the rule, because lost packets are far more common. Links that shared what they have learnt would avoid this. At full size there were still 1,095 moves to a relay, against 4,838.
+- **The rule for links was taken out again.** It is the commit "Wait for a stalled connection if a new one works", and the figures here include it. An independent test made all of a gateway's connections go dead at once, as when a firewall loses its state. In four runs, writes waited 2.9 to 5.9 s, where it had been 0.5 to 1.5, since a write meets several connections in turn.
+  With it there were 1,095 moves to a relay at full size, against 4,838, and those had added about 1% to the main job's bytes. Links that shared what they have learnt could have the gain without the stall.
 - A guest now waits out pauses that a decode would have beaten, so the p99 follows the network's own more closely. It seems to be higher by up to a factor of two, but the runs are too few to say.
 - Most of the heuristics for an overload remain. None was shown to be needless.
 - `an_overload_of_cold_reads_keeps_its_throughput_and_spares_steady_guests` failed with the first version, because its first half carried 6,037 reads a second, where other schedules gave 4,014 and 4,021. Its second half carried 4,309, and with those 5,029 and 4,977. That was not traced.

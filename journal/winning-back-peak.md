@@ -65,7 +65,19 @@ It lacked the later changes to the controller, the spindles and the repair. The 
 
 The last two flushed 1.8 GB in 2,200 outputs, where 7384e329 had flushed 5.3 GB in 10,800, and showed no waves. A usual second had 0.7 to 1.2% of slow reads.
 **The repair has more slow reads than its whole 20 s may have, two or three times over.** It rebuilds everything in about 3 s, although the bound that it states leaves it 7 and the scenario 15. On the Zen 5 it took 1.0 to 1.7 cores, and there are none to spare here.
-These runs had no counters, so that it is a lack of cores is our reading. Next, find out why the repair ends so far ahead of its bound while clients feel it, and whether its floor should count the cores that are free.
+
+**It is a lack of cores.** Two more runs on a Zen 3 had the profile `quick` and the code of 77e376ee0, with the changes to the controller and the spindles. The first was profiled on all cores.
+
+| | Before the loss | The second of the loss | The repair's three seconds |
+|---|---|---|---|
+| Idle cores, of 32 | 4.4 | 3.0 | 1.6 to 2.2 |
+| Cores of nodes' loops, gateways' shards and the load | 11.3, 8.7, 4.4 | | |
+| Further cores of nodes' jobs, pools and loops | | 1.0, 0.5, 1.0 | 1.5, 0.9, 0.7 |
+| Slow reads, % | 1.0 to 1.5 | 14 | 11, 17, 7 |
+
+A Zen 5 has 8 idle cores there, and 0.6% of slow reads. The repair's 2,700 jobs are already at their floor, since each counts for 100 ms of a spindle. Their time goes on checksums and copies, and none of it stands out.
+In the second run each job counted for 300 ms. The repair then took 10 s with 2 to 4% of slow reads, so its 20 s had 3.2% in place of 3.7, and the cell was degraded for twice as long. That was not kept.
+To pass on such a machine, small writes must cost about three cores less. Each is sent to three nodes, and mostly in a message of its own.
 
 ## What is left
 
