@@ -160,7 +160,9 @@ class Run:
                     between_nodes,
                 )
             ),
-            "Of that: " + ", ".join([*CAUSES, "the rest"]): ", ".join(f"{it / operations / 1e3:.0f}" for it in by_cause),
+            "Of that: " + ", ".join([*CAUSES, "the rest"]): ", ".join(
+                f"{it / operations / 1e3:.0f}" for it in by_cause
+            ),
             "Written by guests, flushed and merged, GB/s": ", ".join(
                 f"{counted[it] / 1e9:.2f}" for it in ("client_written_bytes", "flushed_bytes", "cleaned_bytes")
             ),

@@ -161,7 +161,7 @@ impl<'a> Nemesis<'a> {
         self.cluster.heal();
         let gone = std::mem::take(&mut self.destroyed_in_blackout);
         let may_be_asked = !gone.is_empty() && self.cluster.shape.after_blackout == AfterBlackout::Wait;
-        let _operator = may_be_asked.then(|| self.cluster.keep_going_on_without(gone));
+        let _operator = may_be_asked.then(|| self.cluster.keep_going_on_without(gone, false));
         // A sector that stayed bad would harm later data too, as one more fault than is tolerated then.
         harmed
             .iter()
@@ -202,11 +202,14 @@ impl<'a> Nemesis<'a> {
         self.allow_for_losses();
         self.heals.clear();
         self.cluster.heal();
+        // A store that was lost before the blackout takes no command until it has had the word.
+        let operator = (self.cluster.shape.after_blackout == AfterBlackout::Wait).then(|| {
+            let gone = self.harmed.iter().map(|&node| Machine::Node(node).to_string());
+            self.cluster.keep_going_on_without(gone.collect(), self.may_lack_recorders.get())
+        });
         self.cluster.resume_all();
         self.harmed.iter().for_each(|&node| self.cluster.destroy(node));
-        if self.cluster.shape.after_blackout == AfterBlackout::Wait {
-            let gone = self.harmed.iter().map(|&node| Machine::Node(node).to_string());
-            let _operator = self.cluster.keep_going_on_without(gone.collect());
+        if let Some(_operator) = operator {
             // That word reaches no log until the upgrade is finished.
             if self.cluster.awaits_upgrade.get() {
                 self.cluster.forget_all(self.harmed.iter().copied());

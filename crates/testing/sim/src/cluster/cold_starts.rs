@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use weir_commands::admin::GetStatus;
+use weir_commands::admin::{ForgetNode, GetStatus};
 use weir_commands::recovery::{GoOn, Recovery};
 use weir_commands::status::Status;
 use weir_core::AfterBlackout;
@@ -70,19 +70,21 @@ impl Cluster {
 
     pub(super) fn start_operators_if_wanted(&self) {
         for cell in (0..self.shape.cells).filter(|_| matches!(WORD.get(), Word::WhenAsked { .. })) {
-            self.world.host().spawn(self.keep_giving_word(cell, |_| true));
+            self.world.host().spawn(self.keep_giving_word(cell, |_| true, false));
         }
     }
 
-    /// Gives each word that status advises, if all that it names are among these nodes.
-    pub(crate) fn keep_going_on_without(&self, nodes: Vec<String>) -> Task {
-        self.world.host().spawn_scoped(self.keep_giving_word(0, move |name| nodes.contains(name)))
+    /// Gives each word that status advises, if all that it names are among these nodes. If faults have left so few recorders that
+    /// those are a quorum, the word is refused, and an operator who `may_forget` them does as the refusal says.
+    pub(crate) fn keep_going_on_without(&self, nodes: Vec<String>, may_forget: bool) -> Task {
+        self.world.host().spawn_scoped(self.keep_giving_word(0, move |name| nodes.contains(name), may_forget))
     }
 
     fn keep_giving_word<F: Fn(&String) -> bool>(
         &self,
         cell: usize,
         is_gone: F,
+        may_forget: bool,
     ) -> impl Future<Output = ()> + use<F> {
         let host = self.world.host();
         let controllers = Controllers::new(&host, &self.shape.controller_addresses(cell));
@@ -99,7 +101,22 @@ impl Cluster {
                     WORD.set(Word::WhenAsked { patience, was_given: true });
                 }
                 let until = host.now() + 40 * LOOKS_EVERY;
-                while controllers.call(&call).await != Recovery::Whole && host.now() < until {
+                loop {
+                    match controllers.call(&call).await {
+                        Recovery::Whole => break,
+                        Recovery::Impossible(why) if may_forget => {
+                            let is_advised =
+                                |name: &&String| why.contains(&format!("`weir node forget {name}`"));
+                            for name in call.without.iter().filter(is_advised).cloned() {
+                                let forget = ForgetNode { name, even_with_last_copies: Default::default() };
+                                let _perhaps_unconfirmed = controllers.call(&forget).await;
+                            }
+                        }
+                        _ => {}
+                    }
+                    if host.now() >= until {
+                        break;
+                    }
                     host.sleep(LOOKS_EVERY).await;
                 }
             }
