@@ -64,6 +64,11 @@ impl Cluster {
         )
     }
 
+    /// Whether the node's disks have been replaced, and it has not rejoined with those yet.
+    pub(crate) fn has_yet_to_rejoin(&self, node: usize) -> bool {
+        self.replaced.borrow().get(&node).is_some_and(|&it| it != Replacement::Adopted)
+    }
+
     /// Whoever has replaced a node's disks gives the command when they start it, and repeats it until it is carried out.
     pub(super) fn rejoin_if_replaced(&self, node: usize, process: &Process) {
         let Some(&replacement) = self.replaced.borrow().get(&node) else { return };
