@@ -34,6 +34,8 @@ const MAX_PINGS: u32 = 4;
 const PROBE_AFTER: Duration = Duration::from_millis(150);
 /// A server that has just woken up answers on the old path about as soon as on the new one.
 const LAST_CHANCE: Duration = Duration::from_millis(50);
+/// A link that has not been used for this long since it found a relay tries the direct path again, which may only have been slow.
+const REROUTED_FOR: Duration = Duration::from_secs(5);
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 /// How often a relayed link that is in use tries the direct path.
 const RETRY_DIRECT_AFTER: Duration = Duration::from_secs(1);
@@ -71,6 +73,10 @@ struct Connection {
     is_relayed: Cell<bool>,
     /// A better path than this connection's, for the next connection to use.
     better_path: RefCell<Option<Path>>,
+    /// When it failed because that path had answered first.
+    rerouted_at: Cell<Option<Instant>>,
+    /// It was made in the place of such a path, which had gone unused. So the next is taken however old it is.
+    is_second_try: Cell<bool>,
 }
 
 enum Progress {
@@ -230,8 +236,12 @@ impl Link {
         if let Some((connection, _)) = current.as_ref().filter(|(old, _)| !old.is_finished()) {
             return connection.clone();
         }
-        let path = current.as_ref().and_then(|(old, _)| old.better_path.take());
-        let connection = Rc::new(Connection::default());
+        let (connection, old) = (Rc::new(Connection::default()), current.as_ref().map(|(old, _)| old));
+        let rerouted_at = old.filter(|old| !old.is_second_try.get()).and_then(|old| old.rerouted_at.get());
+        connection
+            .is_second_try
+            .set(rerouted_at.is_some_and(|at| self.connector.host.now() - at > REROUTED_FOR));
+        let path = old.and_then(|old| old.better_path.take()).filter(|_| !connection.is_second_try.get());
         if let Some(addressee) = &*self.connector.addressee.borrow() {
             connection.address_to(addressee);
         } else if let Some(name) = self.connector.host.cluster_name().filter(|_| server == Role::Controller) {
@@ -421,6 +431,7 @@ impl Connection {
                     && is_silent_after(LAST_CHANCE).await
                 {
                     self.better_path.replace(Some(path));
+                    self.rerouted_at.set(Some(host.now()));
                     return LinkError::Rerouted;
                 }
                 pause = BETWEEN_SEARCHES;

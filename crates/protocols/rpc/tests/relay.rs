@@ -107,6 +107,26 @@ fn a_relayed_caller_is_known_by_its_own_certificate_and_goes_back_to_the_direct_
 }
 
 #[test]
+fn a_link_that_is_seldom_used_tries_the_direct_path_once_more_before_it_takes_a_relay() {
+    let is_relayed = [true, false].map(|is_healed| {
+        let rig = Rig::new();
+        let link = rig.link(Role::Gateway, "server:1");
+        rig.ask(&link).unwrap();
+        rig.world.partition("client", "server");
+        assert_eq!(rig.ask(&link), Err(LinkError::Rerouted));
+        if is_healed {
+            rig.world.heal();
+        }
+        let ask_later = |_| {
+            rig.world.run_for(10 * SECOND);
+            rig.ask(&link).ok()
+        };
+        (0..2).find_map(ask_later).map(|(_, is_relayed)| is_relayed)
+    });
+    assert_eq!(is_relayed, [Some(false), Some(true)]);
+}
+
+#[test]
 fn a_server_that_was_only_paused_loses_no_call() {
     let rig = Rig::new();
     let link = rig.link(Role::Gateway, "server:1");
