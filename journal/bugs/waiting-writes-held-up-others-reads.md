@@ -6,6 +6,8 @@
 
 **The fix.** A read that finds those budgets full takes spare room, of which a tenant has 16 MiB and the gateway 64. That is counted apart, so it takes nothing from writes, and a read that finds room does not look at it.
 
+At first a read also took it where only its own connection's line was waiting. Under a cap, small reads then overtook a large one for good, which `under_a_cap_a_large_read_gets_its_turn_beside_a_queue_of_small_ones` showed.
+
 **The other option** was a lower limit for writes in the same budget. A flood of reads would then have shut out all large writes.
 
 **The cost** is up to 64 MiB more in a gateway that is full.

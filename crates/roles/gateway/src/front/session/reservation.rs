@@ -27,6 +27,13 @@ impl Session {
         self.peer.budget.admits(bytes, || self.volume.route().limits.is_capped())
     }
 
+    /// Whether a read may leave the line for spare room. Where it is only the connection's own budget that is full, small reads
+    /// would keep a large one waiting for good.
+    fn may_overtake(&self, bytes: u64) -> bool {
+        let [principal, all] = shared_budgets(&self.peer);
+        self.has_own_room(bytes) && all.is_short_for(principal)
+    }
+
     fn gateway_has_room(&self, bytes: u64) -> bool {
         let [principal, all] = shared_budgets(&self.peer);
         all.admits_from(principal, &self.peer.admission.cell_budgets, &self.peer.budget, bytes)
@@ -44,7 +51,7 @@ impl Reservation {
     /// Does the same for a read, which goes on although writes have filled the shared budgets.
     pub fn at_once_to_read(session: &Rc<Session>, bytes: u64) -> Option<Self> {
         Self::at_once(session, bytes).or_else(|| {
-            (session.has_own_room(bytes) && SpareRoom::is_free(shared_budgets(&session.peer), bytes))
+            (session.may_overtake(bytes) && SpareRoom::is_free(shared_budgets(&session.peer), bytes))
                 .then(|| Self::take_spare(session, bytes))
         })
     }
@@ -79,8 +86,8 @@ impl Reservation {
                 return pending().await;
             }
             let is_free = || SpareRoom::is_free([principal, all], bytes);
-            while !(session.has_own_room(bytes) && is_free()) {
-                peer.budget.eased.until(|| session.has_own_room(bytes)).await;
+            while !(session.may_overtake(bytes) && is_free()) {
+                peer.budget.eased.until(|| session.may_overtake(bytes)).await;
                 all.eased.until(is_free).await;
             }
         };
