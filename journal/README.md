@@ -536,6 +536,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Notes of credit were confirmed although they had not been taken](bugs/rejected-notes.md)
 - [A rejoin on used disks made the node exit](bugs/rejoin-ends-the-node.md)
 - [A node could not rejoin on a retired node's disks](bugs/rejoin-refused-retired-disks.md)
+- [A link took a relay that it had found long before](bugs/relay-taken-long-after.md)
 - [A disk was removed with its pieces while it was being checked](bugs/removed-during-check.md)
 - [While the store was slow, a renamed volume's VM was told that it did not exist (W6)](bugs/renamed-attachment.md)
 - [Added disks stayed out of service after names had changed](bugs/renamed-disks.md)

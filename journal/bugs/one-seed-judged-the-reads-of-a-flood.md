@@ -22,3 +22,5 @@ So the figure seems to depend on how soon the cache warms, while the spindles al
 
 That flood now runs at seeds 1, 2 and 3, of which the first is the one that failed. The quiet volumes must meet their limit at each, and the floods must meet theirs at the median. No limit, load or timing has changed.
 A mean was rejected, since one lucky seed would hide two starved ones. The flood takes three times as long to test, and a single slow seed no longer fails it. The product is unchanged.
+
+After the work on speed, one of 48 seeds was under the limit, and the median was 103 MB/s. The expected failure `a_random_flood_is_never_slow_while_the_cache_warms` now runs that seed, which is 8.

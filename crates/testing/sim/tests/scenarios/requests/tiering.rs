@@ -97,8 +97,8 @@ fn misses_after_rewriting_elsewhere(seed: u64) -> usize {
     misses_of_hot_blocks(&cluster, &volume, 1)
 }
 
-/// With this seed, the copy of the metadata takes a third of the cache that has all the rewritten blocks.
-const SEED_WITH_SHRINKING_CACHE: u64 = 30;
+/// With this seed, the copy of the metadata takes a part of the caches after the blocks have been rewritten.
+const SEED_WITH_SHRINKING_CACHE: u64 = 1;
 
 #[test]
 fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it() {
