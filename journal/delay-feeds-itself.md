@@ -78,6 +78,7 @@ The second version also ran once on 97 machines, together with other changes. Wi
 ## What it costs, and what is left
 
 - **In an unsteady cell, a node that really freezes is waited for up to 0.9 s,** where it was 0.44 at most. Large reads wait a second longer, unless the controller misses it first. A hung spindle is waited for up to 2 s. A node that is killed is gone around at once, as before.
+- An independent test paused four of ten nodes again and again. Meanwhile, and still 3 s after that had ended, large reads waited 0.7 to 1.25 s for a node that was frozen, cut off or slow. It had been under 0.1 s.
 - **The first seconds of jitter are not bounded.** A gateway must first see it, and each of the first false alarms decodes all that is under way at its node.
 - A node that is late by itself is still read around without a limit, and cold reads of it cost four.
 - **The rule for links was taken out again.** It is the commit "Wait for a stalled connection if a new one works", and the figures here include it. An independent test made all of a gateway's connections go dead at once, as when a firewall loses its state. In four runs, writes waited 2.9 to 5.9 s, where it had been 0.5 to 1.5, since a write meets several connections in turn.

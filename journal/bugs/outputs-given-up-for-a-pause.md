@@ -14,7 +14,7 @@ The list of a piece's hot slots was awaited for only 100 ms, and without it thos
 | The fill of 120 GiB, s | 343 | 63 |
 | Its write p99 at the median gateway, s | 101 | 4.8 |
 
-In the run before the fix, gateways that had finished went on to the next phase from 170 s on, which slowed the others further.
+In the run before the fix, gateways that had finished went on to the next phase from 170 s on, which slowed the others further. [A later pair of runs](../where-the-time-goes.md#the-third-run-before-and-after) with all changes had 173 and 55 s.
 
 **Not built.** A flush could keep its entries and send only the failed piece elsewhere. That needs a new call to the controller, and would only gain when a node really dies.
 
