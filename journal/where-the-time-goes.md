@@ -168,7 +168,7 @@ Both builds gave all 120 GiB back. The 32 loads that did not end well were cut o
 | After | 143,000 | 37% | 119 | 20, 20 | 0.15, 0.09, 0.46 |
 
 So one change made nearly all the gain in the rebuild's rate. The others ended the decoding and the repair's long tail, and raised the rate before the loss from 176,000 to 202,000.
-The last row has more bytes than the two before it because its repair and its merges did their work in a third of the time.
+The last row has more bytes than the two before it because its repair took about a third of the time, and its merges did not stall meanwhile.
 
 ### What stands in the way
 
