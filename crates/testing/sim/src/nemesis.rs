@@ -64,7 +64,7 @@ pub struct Nemesis<'a> {
     tolerance: usize,
     /// The nodes that may have lost data.
     harmed: BTreeSet<usize>,
-    /// Those of them that a blackout has destroyed, or has met before they had rejoined. Only for these does the operator give the word that status asks for.
+    /// Those of them that a blackout has destroyed. Only for these does the operator give the word that status asks for.
     destroyed_in_blackout: Vec<String>,
     /// The one harmed failure domain whose disks may have been rolled back while other faults go on.
     rolled_back: Option<usize>,
@@ -328,9 +328,8 @@ impl<'a> Nemesis<'a> {
             let node = self.expendable_node();
             tracing::info!("destroying n{node}");
             self.cluster.destroy(node);
+            self.destroyed_in_blackout.push(Machine::Node(node).to_string());
         }
-        let without_disks = self.harmed.iter().filter(|&&node| self.cluster.has_yet_to_rejoin(node));
-        self.destroyed_in_blackout.extend(without_disks.map(|&node| Machine::Node(node).to_string()));
         for machine in self.cluster.shape.machines() {
             self.schedule_heal(Heal::EnsureRunning(machine));
         }

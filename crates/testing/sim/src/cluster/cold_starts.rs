@@ -12,7 +12,7 @@ use weir_core::compat::Gate;
 use weir_host::Task;
 use weir_wire::{Controllers, WarningCode};
 
-use super::Cluster;
+use super::{Cluster, Machine};
 
 const LOOKS_EVERY: Duration = Duration::from_millis(250);
 
@@ -47,7 +47,7 @@ pub(super) fn usual_setting() -> AfterBlackout {
     if WORD.get() == Word::InAdvance { AfterBlackout::GoOn } else { AfterBlackout::default() }
 }
 
-fn advised_word(status: &Status) -> Option<GoOn> {
+pub(super) fn advised_word(status: &Status) -> Option<GoOn> {
     let (_, advice) =
         status.warning(WarningCode::AwaitsGoOn)?.message.split_once("`weir go-on --without ")?;
     let without = advice.split([' ', '`']).next()?.split(',').map(String::from).collect();
@@ -75,7 +75,8 @@ impl Cluster {
     }
 
     /// Gives each word that status advises, if all that it names are among these nodes. If faults have left so few recorders that
-    /// those are a quorum, the word is refused, and an operator who `may_forget` them does as the refusal says.
+    /// those are a quorum, the word is refused, and an operator who `may_forget` them does as the refusal says. Status then also
+    /// asks for a word on the gateways, so all of those must have been restarted.
     pub(crate) fn keep_going_on_without(&self, nodes: Vec<String>, may_forget: bool) -> Task {
         self.world.host().spawn_scoped(self.keep_giving_word(0, move |name| nodes.contains(name), may_forget))
     }
@@ -88,12 +89,14 @@ impl Cluster {
     ) -> impl Future<Output = ()> + use<F> {
         let host = self.world.host();
         let controllers = Controllers::new(&host, &self.shape.controller_addresses(cell));
+        let gateways = Vec::from_iter((0..self.shape.gateways).map(|it| Machine::Gateway(it).to_string()));
         async move {
-            let mut asked_at = None;
+            let (mut asked_at, mut has_forgotten) = (None, false);
             loop {
                 host.sleep(LOOKS_EVERY).await;
                 let advised = advised_word(&controllers.call(&GetStatus).await);
-                let Some(call) = advised.filter(|call| call.without.iter().all(&is_gone)) else { continue };
+                let may_name = |name: &String| is_gone(name) || (has_forgotten && gateways.contains(name));
+                let Some(call) = advised.filter(|call| call.without.iter().all(may_name)) else { continue };
                 if let Word::WhenAsked { patience, .. } = WORD.get() {
                     if host.now() - *asked_at.get_or_insert(host.now()) < patience {
                         continue;
@@ -110,6 +113,7 @@ impl Cluster {
                             for name in call.without.iter().filter(is_advised).cloned() {
                                 let forget = ForgetNode { name, even_with_last_copies: Default::default() };
                                 let _perhaps_unconfirmed = controllers.call(&forget).await;
+                                has_forgotten = true;
                             }
                         }
                         _ => {}

@@ -5,13 +5,17 @@ use std::time::Duration;
 use futures::future::join_all;
 use weir_commands::admin::{CommandDisk, GetStatus};
 use weir_commands::recovery::RejoinNode;
+use weir_core::AfterBlackout;
 use weir_core::compat::{Added, Gate};
 use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
-use weir_wire::{AdminError, ErrorCode};
+use weir_wire::{AdminError, Controllers, ErrorCode};
 use weir_world::Process;
 
+use super::cold_starts::advised_word;
 use super::{Cluster, Machine};
 
+/// A refusal that has lasted this long will not end by itself.
+const WORD_AFTER: Duration = Duration::from_secs(5);
 const REJOIN_PAUSE: Duration = Duration::from_millis(200);
 const REJOIN_ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 const ADDED_WITHIN: Duration = Duration::from_secs(10);
@@ -62,11 +66,6 @@ impl Cluster {
             self.shape.cell_of(node),
             &CommandDisk { even_with_last_copies, ..command(node, path, DiskAction::Remove) },
         )
-    }
-
-    /// Whether the node's disks have been replaced, and it has not rejoined with those yet.
-    pub(crate) fn has_yet_to_rejoin(&self, node: usize) -> bool {
-        self.replaced.borrow().get(&node).is_some_and(|&it| it != Replacement::Adopted)
     }
 
     /// Whoever has replaced a node's disks gives the command when they start it, and repeats it until it is carried out.
@@ -161,12 +160,17 @@ impl Cluster {
         let rejoin = async |node| {
             let controllers = &self.cells[self.shape.cell_of(node)];
             let mut call = RejoinNode { overwrite: !self.is_operator_wary.get(), ..rejoining(node, false) };
+            let began = self.world.elapsed();
             while let outcome = controllers.call(&call).await
                 && !outcome.as_ref().is_ok_and(Vec::is_empty)
             {
                 tracing::info!("n{node} has not rejoined: {outcome:?}");
                 let refusals = outcome.unwrap_or_else(|why| vec![why]);
                 call.overwrite |= refusals.iter().any(|why| why.code == ErrorCode::DiskRefused);
+                let has_last_copy = refusals.iter().any(|why| why.code == ErrorCode::LastCopy);
+                if has_last_copy && self.world.elapsed() - began > WORD_AFTER {
+                    self.give_word_for_blank_nodes(controllers).await;
+                }
                 self.world.host().sleep(REJOIN_PAUSE).await;
             }
             if let Some(replacement @ Replacement::Older) = self.replaced.borrow_mut().get_mut(&node) {
@@ -174,6 +178,20 @@ impl Cluster {
             }
         };
         self.wait("the blank disks to be added", join_all((0..self.disks.len()).map(rejoin)));
+    }
+
+    /// Blank nodes that may not rejoin count as silent, so even a cell that goes on by itself then asks for the word.
+    async fn give_word_for_blank_nodes(&self, controllers: &Controllers) {
+        let is_blank = |name: &String| {
+            let node = (0..self.disks.len()).find(|&node| Machine::Node(node).to_string() == *name);
+            node.is_some_and(|node| self.replaced.borrow().get(&node) == Some(&Replacement::Blank))
+        };
+        if self.shape.after_blackout == AfterBlackout::GoOn
+            && let Some(word) = advised_word(&controllers.call(&GetStatus).await)
+            && word.without.iter().all(is_blank)
+        {
+            controllers.call(&word).await;
+        }
     }
 
     /// Ends the drains of disks, and tells nodes of failed drives that have been replaced without their knowledge.

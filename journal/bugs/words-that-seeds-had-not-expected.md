@@ -1,0 +1,16 @@
+# Three waits after a blackout that the seeds' operator had not expected
+
+**Found by** seeds 102 and 161, and seed 49 with snapshots, once the work on speed had shifted the simulator's schedules. Each stood still until its time ran out. None lost data, and each now reads everything back.
+
+| Seed | What the cell waited for | Whose fault |
+|---|---|---|
+| 102 | The store was lost just before a blackout. The operator resumed a node before giving the word that status asked for | The simulator's. Its operator now gives the word first |
+| 161 | An outage of disks had left three recorders, and the blackout destroyed two. `weir go-on` refuses to leave out a quorum, and says to forget one. Status then asks for a word on the gateways | Both. The operator now follows that, but only where faults may have left fewer recorders. **Status advises a word that will be refused,** which is open |
+| 49 | The cell was set to go on by itself, and seven blackouts in a row destroyed nodes of two domains. Two blank nodes were refused their rejoin, since they might have had the last copy of writes made on credit. So they counted as silent, and the store and a log waited for the word | Both. The operator now gives the word once such a refusal has lasted 5 s. **That this cell needs a word at all is open** |
+
+**Attempts that failed.** For seed 49 we first guessed that a node had been wiped just before the blackout, and was missing from the operator's list. It was on the list, and the change was taken out.
+Giving the word only while the store waited was not enough, since the log asks for it afterwards.
+
+**The two open parts have no test** that is expected to fail. We have no direct scene for either yet.
+
+**The cost.** The seeds accept these further steps of an operator, in just those states.
