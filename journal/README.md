@@ -688,6 +688,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [`recover --without` failed although it had worked](bugs/without-running-nodes.md)
 - [A gateway went by an operator's word that had ended](bugs/word-outlived-a-restart.md)
 - [An operator's word held at the next blackout](bugs/word-outlived-its-blackout.md)
+- [Three waits after a blackout that the seeds' operator had not expected](bugs/words-that-seeds-had-not-expected.md)
 - [An evicted client's write landed after the command had returned (P47)](bugs/write-after-eviction.md)
 - [A write was acknowledged on a disk that had just been deleted](bugs/write-on-a-disk-just-hidden.md)
 - [Writes landed long after a detach had returned](bugs/writes-after-detach.md)
