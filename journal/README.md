@@ -193,6 +193,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [check-of-sorted-runs](check-of-sorted-runs.md): what an independent tester found in sorted runs, encryption and backups, what held, and which replaced tests are less strict
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [checks-of-the-first-fixes](checks-of-the-first-fixes.md): what independent tests found in 0.4.0 and in the first fixes after it, what was not run, and their leads
+- [checks-of-the-work-on-speed](checks-of-the-work-on-speed.md): an independent test of the changes for speed, the new seeds, and the tests that were replaced
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
 - [last-check-of-0.4.0](last-check-of-0.4.0.md): the older bugs' scripts, upgrades, the last fixes, and recorded clients under faults on the last builds
@@ -490,6 +491,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After a lost store and a late mount, `go-on` must be given twice](bugs/one-word-is-not-enough.md)
 - [Another volume's empty extents took reserved room](bugs/open-extents-take-reserved-room.md)
 - [A clone showed another tenant's names (P55)](bugs/origin-of-another-tenant.md)
+- [New seeds find requests that wait in an outage of the controllers](bugs/other-waits-in-an-outage.md)
 - [A node's brief pause threw away a whole flush, and fills stood still](bugs/outputs-given-up-for-a-pause.md)
 - [One dead link disconnected a writer that kept to its own range](bugs/overlapping-writes-and-a-dead-link.md)
 - [An import that had been overwritten never ended](bugs/overwritten-import-never-ended.md)

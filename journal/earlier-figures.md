@@ -60,7 +60,7 @@ The two builds ran in turn, three times each, while the host took cores away. Th
 | One read at a time, ms | 0.18, 0.21, 0.18 | 0.07, 0.08, 0.09 | 2.2 | 1.25 |
 | One write at a time, ms | 0.23, 0.27, 0.28 | 0.18, 0.20, 0.16 | 1.5 | 1.25 |
 
-A quieter VM [gave b1368389 more](#after-the-fast-path), but a ratio of only 1.2 in the first row. **The ratio of 1.7 did not hold.** With the loads at full length on a quieter host, 0.2.0 did 296,000 to 362,000 op/s, and [9b478d86 was only 1.04 times as fast](../docs/reference/performance.md#beside-ceph).
+A quieter VM [gave b1368389 more](#after-the-fast-path), but a ratio of only 1.2 in the first row. **The ratio of 1.7 did not hold.** With the loads at full length on a quieter host, 0.2.0 did 296,000 to 362,000 op/s, and [9b478d86 was only 1.04 times as fast](#beside-ceph).
 
 ## One volume at cec8a378
 
@@ -568,3 +568,65 @@ These are the outside judge's, and are run from the checkout after `cargo build 
     peers/compare --against OLDER-BINARY
 
 `peers/compare` runs two systems at a time. For the table of four, a short script called its functions for each in turn.
+
+## The page of release 0.4.0
+
+### The main job
+
+    scenario real-peak --under /dev/shm --rate-scale 0.3
+
+Weir is built for a fleet of 64 unequal nodes that serves 300,000 op/s while its largest node is rebuilt. `real-peak` is a quarter of that fleet, with 75,000 op/s.
+Requests average 33 KiB, and all go to the nodes, over TCP with TLS and encryption. The cell has been aged by overwrites, and a backup is being read. A largest node is then killed and wiped, which leaves the cell 85% full.
+
+**Release 0.4.0 misses the target after the loss, even at a quarter of the rate.** Each column is [one run](real-peak.md):
+
+| Share of the rate | 0.25 | 0.25 | 0.3 | Target |
+|---|---|---|---|---|
+| Carried, op/s | 18,763 | 18,763 | 22,505 | All that is offered |
+| Cores | 12.7 | 13.8 | 15.2 | |
+| Reads over 10 ms before the loss | 0.29% | 0.44% | 0.42% | Under 1% |
+| The same from the loss on | **1.01%** | **2.49%** | **1.42%** | Under 1% |
+| Write p99, ms | 12 | **23** | 15 | Under 20 |
+| Longest stall, ms | 65 | 61 | 63 | Under 1,000 |
+| Time to full redundancy, s | 29 | 29 | 29 | The 34 or 35 that status had stated |
+
+### Small requests at the full rate
+
+    scenario peak --under /dev/shm
+    scenario peak-from-nodes --under /dev/shm
+
+These offer 300,000 op/s of 4 KiB to 3,000 small volumes on all 64 nodes, and destroy a largest node. In `peak`, over nine reads in ten come from a gateway's memory, and in `peak-from-nodes` none does. Each was run three times.
+
+| Load | Release | Carried, op/s | Processor time for each | Under 1% of reads over 10 ms |
+|---|---|---|---|---|
+| `peak` | 0.3.1 | 299,900 | 68 to 69 µs | In **two runs of three**, with a p99 of 7 to 14 ms |
+| `peak-from-nodes` | 0.4.0 | **255,000 to 296,000** | 86 to 100 µs | **In none** |
+
+### Beside Ceph
+
+    peers/compare
+
+Each system had twelve equal, unthrottled nodes and eight volumes of 256 MiB, with three copies and no TLS. Ceph RBD 16.2.15 was reached through `qemu-nbd`, which cost it about half of its small requests.
+The figures are the medians of three runs in turn. Small requests have 4 KiB and 70% reads. They are skewed, so most of Weir's reads come from a gateway's memory.
+
+| | Ceph | Weir 0.3.0 |
+|---|---|---|
+| Eight volumes at depth 256, op/s | 31,000 | 372,000 |
+| The same, for each core of the servers | 1,300 | 26,200 |
+| One volume at depth 64, op/s | 10,700 | 143,000 |
+| One read at a time, median | 436 µs | 58 µs, or about 120 from a node |
+| One write at a time, median | 1,520 µs | 128 µs |
+| One volume, sequential reads of 1 MiB | 1,688 MiB/s | 1,802 MiB/s |
+| One volume, sequential writes of 1 MiB | 298 MiB/s | 1,156 MiB/s |
+
+### Other figures
+
+These are of releases 0.3.0 and 0.3.1, and the journal has [their methods](earlier-figures.md#the-page-of-release-031).
+
+| What | Measured |
+|---|---|
+| One volume with TLS, under `weir bench` | 87,000 op/s of 4 KiB, and with 1 MiB, reads of 1,020 and writes of 820 MiB/s |
+| NVMe/TCP beside NBD | Small reads at depth 64 are 2 to 7% slower, and nothing else differs measurably |
+| One write at a time, on a virtual disk under ext4 | 0.71 ms at the median |
+| A node that stutters or has slow disks | A read p99 under 3 ms, and a longest stall of 16 ms |
+| The API, with 30,000 volumes in one cell | 7 ms to create a volume, 15 for a snapshot, 19 to attach and 33 to clone |

@@ -88,6 +88,9 @@ This is `peers/compare` on 20 cores, once, with its three rounds. The machine wa
 **The large ratios are the machine's doing.** The last round is the fairest, with 1.08 for the small requests, 1.12 for real sizes, 0.99 for the lone read and 0.81 for the lone write.
 So this does not show that no load is slower than in 0.3.1. That takes a release build on a quiet machine. Large random writes over NVMe/TCP, and the fill of thousands of small volumes, were not run.
 
+A release build of 00aeb9ed4 then [ran on a quiet Zen 3](../docs/reference/performance.md#a-few-busy-volumes). Seven columns were at 0.98 or more, the lone requests among them. **Small requests were at 0.91, and the read p99 at 0.89.**
+The first was lower in all three rounds, while the rate for each core was 1.03. So the new build uses fewer cores there, which suggests that its gateways wait or start fewer threads. That was not traced. The p99's ranges overlap.
+
 ## Real requests
 
 This is one profile of 9c66a668 with `real-peak`'s requests, TLS and encryption, at 5,000 op/s on seven throttled nodes. Its cores were shared, so sleeping is overstated.

@@ -3,7 +3,24 @@
 
 The aim is that `real-peak` passes at half its rate. **A release build has passed it at no rate.** Twice it missed by a hundredth of a per cent, at 0.3 and at 0.25, and a trial build passed once at 0.3. No answer was wrong.
 
-## The figures
+## After the work on speed for 0.5.0
+
+A release build of 00aeb9ed4 [failed three times of three](../docs/reference/performance.md#the-main-job) at 0.4 on a Zen 3. Its two quieter runs had 0.42 and 0.76% of slow reads before the loss, 2.8 and 2.7% after it, and a write p99 of 22 ms.
+**That is no better after the loss than [0e3d92d3's one run](#the-build-before-the-trace) at that rate,** which had 1.27 and 2.13%. An operation still takes 610 µs. No other rate ran, no older build ran beside it, and no whole run had AVX-512.
+
+| 5 s from the loss | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Slow reads in the second run, % | 11.6 | 2.3 | 3.6 | 5.1 | 2.3 | 0.8 |
+| In the third | 12.1 | 4.8 | 2.6 | 2.9 | 1.3 | 0.8 |
+
+What stands in the way:
+
+1. **On a Zen 3 it is most likely cores.** The first 5 s alone have more slow reads than all 50 may have. [A quarter of the cell on a Zen 5](spindles-after-a-loss.md) had about 1.8% in those seconds, and kept the limits once at 0.7. These runs were not traced.
+   At 0.8, an earlier build of this work carried 47,000 of the 60,000 op/s on a Zen 3, with 2.2 cores idle. [The profile is flat](few-busy-volumes.md), and sockets, files and sleeping are 45% of it.
+2. **From 0.8 on it is also the spindles,** on any processor. Merges [get 130 to 180 of the 240 MB/s](spindles-after-a-loss.md#what-stands-in-the-way-at-08) that a quarter needs after the loss.
+   Syncs and looks at the label are 17% of the spindles' time there, since outputs have only about 17 MB in a cell of this size.
+
+## The figures of 0.4.0
 
 These are of a release build with the code of 41313385, but for how that commit arranges the spindles' shares. The scenarios ran as written, on one VM with 32 cores of a Zen 3.
 The load ran 2 ms late at p99. The first failure lowered the rate. 1f80aa91 was not given `real-peak`, and neither was given `peak`, for lack of time.

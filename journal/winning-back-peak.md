@@ -79,6 +79,16 @@ A Zen 5 has 8 idle cores there, and 0.6% of slow reads. The repair's 2,700 jobs 
 In the second run each job counted for 300 ms. The repair then took 10 s with 2 to 4% of slow reads, so its 20 s had 3.2% in place of 3.7, and the cell was degraded for twice as long. That was not kept.
 To pass on such a machine, small writes must cost about three cores less. Each is sent to three nodes, and mostly in a message of its own.
 
+## With all changes
+
+A release build of 00aeb9ed4 ran three times in turn with 7384e329 on a Zen 3, and **both failed each time.** [The figures](../docs/reference/performance.md#small-requests-at-the-full-rate) have a read p99 of 22, 14 and 13 ms against 77, 18 and 63.
+In its two quieter runs the new build missed only the 20 s from the loss, with 2.0 and 2.4%, and the write p99, with 21 and 23 ms.
+
+1f80aa91 ran once on another Zen 3, and failed in the same two limits, with 0.73, 1.9 and 0.80% and a write p99 of 22 ms. So the regression seems to be gone, and what is missing is the margin that neither has.
+
+On the Zen 5, f9b2f19a5 then failed once too, with 1.9, 2.2 and 1.4% on 20.6 cores. 1f80aa91 failed there a few minutes later, with 1.4, 2.3 and 2.7% on 23.3 cores.
+The load ran 1.9 and 2.6 ms late at p99, against 1.1 in the run that had passed. So that host had become busier, and on such a host 0.3.1 is no better.
+
 ## What is left
 
 - **Misses are 0.7% of the reads, and make 0.55% slow.** By calculation, a cache of this size that knew all counts so far would miss 0.52%. The cache's model misses 0.56% under this load, so the policy is not what loses the rest. We did not find what does.

@@ -8,7 +8,7 @@ And while cores were short, one thread of a gateway was left 72% busy beside ano
 **The fix.** An owner leaves a short log alone while it is being overwritten and the cell has room. A gateway evens out the threads that it has, also where it would start no more.
 [The trace](../winning-back-peak.md) has the figures, the other options and the wrong guesses.
 
-**It is not wholly mended.** `peak` has since passed once on a Zen 5, and failed four times of four on a slower processor, mostly during the repair. Two of those runs had a quiet host.
+**It is not wholly mended.** `peak` has since passed once on a Zen 5, and failed four times of four on a slower processor, mostly during the repair. Two of those runs had a quiet host. With all changes it [failed three times of three](../winning-back-peak.md#with-all-changes), though by less than 7384e329 beside it.
 
 **The tests** are `a_short_log_that_is_being_overwritten_is_flushed_only_once_its_volume_rests` and `while_cores_are_short_a_strained_thread_shares_with_the_others_if_that_lasts_and_starts_none`.
 

@@ -14,3 +14,5 @@ Giving the word only while the store waited was not enough, since the log asks f
 **The two open parts have no test** that is expected to fail. We have no direct scene for either yet.
 
 **The cost.** The seeds accept these further steps of an operator, in just those states.
+
+**More of the kind.** Seeds 84000038 and 84000043 with `--lifelike` also stand still while status asks for a word, in an operator's `weir node forget` and `weir node resume`. They were not traced.

@@ -287,6 +287,12 @@ fn no_wait_in_the_first_outages_is_put_down_to_a_move_between_threads() {
 }
 
 #[test]
+#[should_panic(expected = "waits for the controllers")]
+fn reads_go_on_in_an_outage_although_their_extent_has_just_been_moved() {
+    weir_sim::run_with_outages(84_000_015);
+}
+
+#[test]
 fn no_accepted_command_takes_promised_room() {
     let tallies = outcomes_of("--promised-room", 0..32, weir_sim::run_with_promised_room);
     assert!(tallies.map(|tally| tally.reservations_used).sum::<u32>() > 0, "no reservation has been tried");
