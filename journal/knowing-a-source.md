@@ -40,6 +40,11 @@ Until then, it takes a disk of the same size that agrees in every sample:
 
 Until `weir upgrade finish` the cell cannot keep checksums. A mover then compares only with what it has read itself, and a source that it opens must have the first size and tag.
 
+## Why the first case stays open
+
+The only sign of such a sibling is an image's new tag, and an export has none. We looked at refusing every new tag until the survey has ended, and did not build it. An image that is touched, put back or served by two web servers gives exactly the same sign, with the same bytes in all that has been read. So the rule would bring back [errors for a sound source](bugs/unchanged-image-was-lost.md) for the whole first pass, to catch a source that has been exchanged against the guide.
+Two tests show that no rule can have both. `a_large_image_is_not_mixed_with_a_sibling_that_comes_before_it_has_been_read_through` ends with the right image under a new tag, and must go on. `a_sibling_that_differs_only_where_nothing_has_been_read_is_noticed` shows a mover the same, and must stop. Only reading all before the volume exists tells them apart, which `qemu-img convert` does.
+
 ## The cost
 
 - The source is read twice, but for its zeros. Where the source or its link is the limit, an import takes twice as long.

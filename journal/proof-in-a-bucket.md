@@ -30,7 +30,9 @@ It leaves out one case, which the design does not close: a mover that was paused
 
 They are on no roll, and nothing consistent leads to them: an untouched clone has only a table and an entry. To free none of their packs would be safe, but deleted data would stay for good in every family that exists today.
 So a sweep also takes a census from every trace: the lists of pins, tables and entries, and direct reads for the writer of each pack that it is about to remove. It first waits until a list shows a marker that it has just written, and does all that at least twice.
-What it finds goes on the roll, as does any such backup that is read or built on. A backup of 0.4.0 is therefore lost only if it is missing from the tables' list and from `weir backup list` every time.
+What it finds goes on the roll, as does any such backup that is read or built on. At first only the sweep's own lists counted, so a backup that an operator had seen in `weir backup list` could still be lost. Now every look-up puts what it finds on the roll, and so does a schedule's check of its backups, which needs no list. That costs two small reads for each family in a page.
+
+One case is left, and has no safe fix: a backup that no list has ever shown, that no schedule keeps and that nobody has named. Every read that a sweep can think of gives the same answer with it as without it. So a sweep that spares its packs spares those of every family from before the upgrade, for good, and with them the data of deleted volumes.
 
 The same census serves a 0.4.0 mover that shares the bucket, and pins, tombstones and the stamp are written as before, so that mover's own sweep is as safe as it was.
 We thought of skipping the census in families that began after the upgrade. Another cluster on 0.4.0 can pin those too, so there is one path.

@@ -12,7 +12,10 @@ The warning `backup_failed` names a volume whose last backup has failed. Without
 
 **Tests.** `the_age_of_the_newest_backup_includes_an_outage_and_the_next_is_not_put_off_by_it`, `a_deleted_backup_is_not_the_newest_even_if_its_volume_has_been_renamed_in_another_cell` and `status_warns_of_a_failed_backup_without_a_schedule_until_another_has_been_made`. Each fails with its part of the fix taken out.
 
-## What is open
+## Another cluster's deletions
 
-A schedule does not learn that another cluster has deleted one of its backups. It would have to ask the bucket at intervals, and take only a tombstone as proof. I had no time to try that.
-`a_schedule_does_not_count_a_backup_that_another_cluster_has_deleted` is expected to fail.
+At first a schedule did not learn that another cluster had deleted one of its backups. The leader now asks the bucket every five minutes about each schedule's newest backup, and about one of its others in turn. Only a tombstone counts, so a stray 404 or an unmounted share changes nothing.
+To ask about all of them each time would be 56,000 look-ups for 4,000 schedules that keep 14. A list would be cheaper, but proves no absence.
+
+It costs about six small reads for each schedule in a pass. A pass asks about at most 256 names in 30 s, so with thousands of schedules a deletion is noticed only after a quarter of an hour.
+The test is `a_schedule_does_not_count_a_backup_that_another_cluster_has_deleted`, which failed before.

@@ -9,10 +9,12 @@
 **The fix.** The reader's error says whether the roll has the mark. If not, the cell builds on no backup of that family any more, and only a backup of another family, or one that has been read whole, ends the warning.
 The record of the damage also keeps its own target. Before, `restore --again` from a sound copy made status blame that copy. That part has only the tester's script.
 
-**Other options.** To give up the whole family's bases after any damage needs no word from the reader, but clones would stop sharing what is sound. To keep the mark as a debt and write it later does not help a reader that may never write.
+**Other options.** To give up the whole family's bases after any damage needs no word from the reader, but clones would stop sharing what is sound. A debt alone does not help a reader that may never write.
 
 **What it costs.** After unmarked damage, a family's next backups store their data again.
 
-**What is left.** Another cell or cluster can still build on damage that it has not been told of. The one that has seen it goes on warning, and says so.
+**The second fix.** Another cell or cluster still built on the damage for good, even once the bucket had room again. So the cell now keeps the mark as a debt too, and has a mover try it every 20 s. It no longer knows the pack, and need not: any mark makes later backups read all that they inherit. Only a backup from after the mark ends the warning.
 
-**The tests** are `damage_in_a_bucket_that_takes_no_mark_is_not_inherited_from_a_template` and `status_warns_for_as_long_as_another_cell_may_build_on_damage_without_a_mark`.
+**What no fix can do.** A cluster with read-only credentials has no way to tell the writer, since the bucket is all that they share. It goes on warning, and says so. The writer finds the damage by its own comparison of a 32nd in each backup.
+
+**The tests** are `damage_in_a_bucket_that_takes_no_mark_is_not_inherited_from_a_template`, `damage_is_marked_once_the_bucket_takes_writes_again_and_another_cell_then_does_not_inherit_it` and `status_warns_for_as_long_as_another_cell_may_build_on_damage_without_a_mark`.

@@ -75,8 +75,11 @@ async fn back_up(
         let base = base.as_ref().map(|it| (&*it.export, sink.inherited_sections()));
         let source =
             Snapshot::open(&mover.host, &mover.config.nbd, pace, export, backup.size_bytes, base).await?;
-        copy(mover, &source, &sink, sink.first_section() * SECTION_BYTES..backup.size_bytes, progress)
-            .await?;
+        let rest = sink.first_section() * SECTION_BYTES..backup.size_bytes;
+        if let Err(why) = copy(mover, &source, &sink, rest, progress).await {
+            sink.abandon().await;
+            return Err(why);
+        }
         sink.commit().await?;
     }
     vault.conclude(backup).await
@@ -100,6 +103,13 @@ pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result
         }
         Question::Identify(_, target) => {
             ask_bucket(&mover, &target, Vault::identify).await.map(|()| Found::Bucket(Finding::default()))
+        }
+        Question::Mark(_, target, place, serial) => {
+            let mark = async |vault: &Vault| {
+                vault.check_label().await?;
+                vault.mark(place, serial).await.map(|()| Found::Bucket(Finding::default()))
+            };
+            ask_bucket(&mover, &target, mark).await
         }
         Question::TryAgain(_, target) => {
             ask_bucket(&mover, &target, Vault::try_again).await.map(|()| Found::Bucket(Finding::default()))

@@ -39,6 +39,8 @@ pub struct BucketFaults {
     /// These packs are confirmed, and not stored.
     pub lost_pack_share: f64,
     pub is_read_only: bool,
+    /// No path that contains one of these is written.
+    pub unwritable: Vec<String>,
     /// A creation replaces what is there.
     pub ignores_conditions: bool,
     /// Nothing is written that would take more than this in all. Even an empty object takes a byte.
@@ -210,6 +212,9 @@ impl SimBucket {
             return Err(BucketError::Refused("Read-only file system".into()));
         }
         if let Some(data) = &data {
+            if self.shared.faults.borrow().unwritable.iter().any(|it| path.contains(it)) {
+                return Err(BucketError::Refused("Permission denied".into()));
+            }
             if room_bytes.is_some_and(|room| self.used_bytes() + data.len() as u64 >= room) {
                 return Err(BucketError::Refused("No space left on device".into()));
             }

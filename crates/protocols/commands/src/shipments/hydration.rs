@@ -145,10 +145,13 @@ pub struct InspectForeign {
     pub is_raw: Added<12, ()>,
 }
 
-/// Says where a hydrating volume's source is now. Only an operator may, as for a [`StartImport`].
+/// Says where a hydrating volume's source is now. Only an operator may, as for a [`StartImport`]. A backup is first pinned
+/// there, and the caller repeats the call until it has a reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GiveSourceAgain {
     pub gate: Gate<12>,
+    /// This is drawn at random.
+    pub number: u64,
     pub volume: VolumeId,
     pub source: Source,
     /// A backup has this.

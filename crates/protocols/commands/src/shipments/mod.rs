@@ -187,7 +187,7 @@ pub struct StartBackups {
     pub backups: Vec<(ShipmentId, VolumeId)>,
 }
 
-/// Asks whether a cell counts a backup among those of a schedule, or has it as a base.
+/// Asks whether a cell counts a backup among those of a schedule, has it as a base, or is still at work under that name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountsOnBackup {
     pub gate: Gate<12>,
@@ -347,6 +347,13 @@ pub enum Selection {
         volume: Option<String>,
         after: Option<String>,
     },
+    /// These backups, of which the finding also says which have been deleted.
+    These(Gate<12>, #[serde(deserialize_with = "crate::bounded::list")] Vec<String>),
+    /// A page of the backups and readers' pins that have begun, and have neither an entry nor a tombstone.
+    Unfinished {
+        gate: Gate<12>,
+        after: Option<String>,
+    },
 }
 
 impl Selection {
@@ -354,6 +361,8 @@ impl Selection {
     pub fn check(&self) -> Result<(), AdminError> {
         match self {
             Self::One(name) => check_backup_name(name),
+            Self::These(_, names) => names.iter().try_for_each(|it| check_backup_name(it)),
+            Self::Unfinished { .. } => Ok(()),
             Self::Page { volume, after } => {
                 volume.iter().try_for_each(|it| crate::checks::check_names(std::slice::from_ref(it)))?;
                 after.iter().try_for_each(|it| check_backup_name(it))
@@ -367,6 +376,9 @@ pub struct Finding {
     pub backups: Vec<Backup>,
     /// The names of those whose entries cannot be read.
     pub damaged: Vec<String>,
+    /// The names of those that have tombstones. Only [`Selection::These`] finds them.
+    pub deleted: Added<12, Vec<String>>,
+    pub unfinished: Added<12, Vec<(String, Place)>>,
     /// The next page comes after this.
     pub next: Option<String>,
 }
@@ -390,6 +402,8 @@ pub enum Question {
     TryAgain(Gate<12>, Target),
     /// It is as [`Foreign`](Self::Foreign), and finds the disk's contents too.
     Contents { gate: Gate<12>, url: String, is_raw: bool },
+    /// It marks that family as damaged, under that serial, so that later backups read all that they inherit.
+    Mark(Gate<12>, Target, Place, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy};
 
 use super::Shipment;
+use super::targets::until_answered;
 use crate::{Client, Named, RequestId, Result};
 
 const SECTOR_BYTES: u64 = 512;
@@ -87,8 +88,8 @@ impl Client {
         self.check_may::<GiveSourceAgain>()?;
         let (cell, report) = self.describe(volume).await?;
         let (gate, volume) = (Gate::open(cell.cluster_version().await?)?, report.info.id);
-        let call =
-            GiveSourceAgain { gate, volume, source: find(cell).await?, target: target.into(), is_forced };
-        Ok(cell.order(&call).await?.into())
+        let (number, source) = (self.host().random(), find(cell).await?);
+        let call = GiveSourceAgain { gate, number, volume, source, target: target.into(), is_forced };
+        Ok(until_answered(cell, async || cell.order(&call).await).await?.into())
     }
 }

@@ -4,6 +4,7 @@ mod imports;
 mod schedules;
 mod shipments;
 mod targets;
+mod unfinished;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -84,7 +85,7 @@ impl Client {
         after: Option<String>,
     ) -> Result<(Vec<Backup>, Option<String>)> {
         self.check_may::<Inquire>()?;
-        let Finding { backups, damaged, next } =
+        let Finding { backups, damaged, next, .. } =
             self.any_cell().await?.inquire(target, Selection::Page { volume, after }).await?;
         let whole =
             backups.into_iter().map(|calls::Backup { name, unix_seconds, size_bytes, tenant, .. }| Backup {
@@ -199,7 +200,12 @@ impl Client {
             return Ok(begun);
         }
         let cell = self.cell_that_counts_on(target, name).await?;
-        let place = cell.find_entry(target, name).await?.map(|it| it.place);
+        let place = match cell.find_entry(target, name).await {
+            Err(why) if why.code == ErrorCode::NoSuchBackup => {
+                Some(self.place_of_unfinished(target, name).await?.ok_or(why)?)
+            }
+            entry => entry?.map(|it| it.place),
+        };
         cell.start_shipment(id, target, Order::Delete { name: name.into(), place }).await
     }
 

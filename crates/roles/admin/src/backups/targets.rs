@@ -20,16 +20,20 @@ const FOUND_WITHIN: Duration = Duration::from_secs(600);
 const PATIENCE: Duration = Duration::from_secs(10);
 const BETWEEN_TRIALS: Duration = Duration::from_millis(200);
 
-impl Client {
-    /// The leader holds each call for a moment.
-    pub(crate) async fn until_found<T>(&self, call: &impl Call<Reply = Outcome<Option<T>>>) -> Result<T> {
-        let deadline = self.host().now() + FOUND_WITHIN;
-        while self.host().now() < deadline && self.is_wanted() {
-            if let Some(finding) = self.ask(call).await?? {
-                return Ok(finding);
-            }
+/// The leader holds each call for a moment.
+pub(super) async fn until_answered<T>(cell: &Client, ask: impl AsyncFn() -> Result<Option<T>>) -> Result<T> {
+    let deadline = cell.host().now() + FOUND_WITHIN;
+    while cell.host().now() < deadline && cell.is_wanted() {
+        if let Some(finding) = ask().await? {
+            return Ok(finding);
         }
-        Err(refusal!(BucketUnavailable, "the bucket or the remote has given no answer in time"))
+    }
+    Err(refusal!(BucketUnavailable, "the bucket or the remote has given no answer in time"))
+}
+
+impl Client {
+    pub(crate) async fn until_found<T>(&self, call: &impl Call<Reply = Outcome<Option<T>>>) -> Result<T> {
+        until_answered(self, async || self.ask(call).await?).await
     }
 
     /// Does its best to pin the backup of a plain restore or a verification. Its mover goes on trying.

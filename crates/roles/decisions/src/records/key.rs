@@ -64,6 +64,8 @@ pub enum Key {
     Move(MoveId),
     /// The volume that had this lasting identifier has moved to another cell.
     Departure(VolumeId),
+    /// A backup has been found damaged.
+    Damage(u64),
 }
 
 impl Key {
@@ -75,7 +77,7 @@ impl Key {
     /// Returns a version whose release knows this kind of record, as all later ones do.
     pub fn known_since(self) -> u8 {
         match self {
-            Key::Use(..) => 12,
+            Key::Use(..) | Key::Damage(_) => 12,
             Key::Uses(_)
             | Key::HeldNames(_)
             | Key::VolumeKey(_)
@@ -133,6 +135,7 @@ impl Key {
             ("backups", number) => Key::BackupSchedule(number.parse().ok()?),
             ("remote", number) => Key::Remote(number.parse().ok()?),
             ("move", id) => Key::Move(MoveId(id.parse().ok()?)),
+            ("damage", number) => Key::Damage(number.parse().ok()?),
             ("left", id) => Key::Departure(volume(id)?),
             ("mirror", id) => Key::Mirror(MirrorId(id.parse().ok()?)),
             ("v", id) => Key::Volume(volume(id)?),
@@ -186,6 +189,7 @@ impl fmt::Display for Key {
             Key::BackupSchedule(number) => write!(f, "backups/{number}"),
             Key::Remote(number) => write!(f, "remote/{number}"),
             Key::Move(id) => write!(f, "move/{}", id.0),
+            Key::Damage(number) => write!(f, "damage/{number}"),
             Key::Departure(id) => write!(f, "left/{id}"),
             Key::Mirror(id) => write!(f, "mirror/{}", id.0),
             Key::Volume(id) => write!(f, "v/{id}"),

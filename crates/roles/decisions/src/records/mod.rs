@@ -38,8 +38,8 @@ pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use shipments::{
-    BackupJob, BackupScheduleRecord, Closed, Contents, CopyJob, Cut, HydrationJob, Job, SeenDamage,
-    ShipmentRecord, ShippingRecords, TargetRecord,
+    BackupJob, BackupScheduleRecord, Closed, Contents, CopyJob, Cut, DamageRecord, DamagedData, HydrationJob,
+    Job, ShipmentRecord, ShippingRecords, TargetRecord,
 };
 pub use uses::{HeldNamesRecord, SingleUseRecord, Use, UseId, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};
@@ -519,6 +519,7 @@ impl Records {
             Key::BackupSchedule(number) => set(&mut self.shipping.schedules, number, decode(key, value)?),
             Key::Remote(number) => set(&mut self.shipping.remotes, number, decode(key, value)?),
             Key::Move(id) => set(&mut self.shipping.moves, id, decode(key, value)?),
+            Key::Damage(number) => set(&mut self.shipping.damage, number, decode(key, value)?),
             Key::Departure(id) => set(&mut self.shipping.departures, id, decode(key, value)?),
             Key::Mirror(id) => set(&mut self.shipping.mirrors, id, decode(key, value)?),
             Key::Inconsistent(id) => match decode(key, value)? {

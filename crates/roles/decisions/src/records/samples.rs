@@ -48,7 +48,16 @@ fn formats_match_their_samples() {
             wrong_parity,
             disputes,
             shipping:
-                super::ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves, departures },
+                super::ShippingRecords {
+                    targets,
+                    shipments,
+                    schedules,
+                    remotes,
+                    mirrors,
+                    moves,
+                    departures,
+                    damage,
+                },
         } = Records::default();
         one(samples, "cell", cell);
         one(samples, "jury", rollback_quorum);
@@ -77,6 +86,7 @@ fn formats_match_their_samples() {
         table(samples, "mirror/1", mirrors);
         table(samples, "move/1", moves);
         table(samples, "left/1.2", departures);
+        table(samples, "damage/1", damage);
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);
         table(samples, "x/1.2.3", extents);

@@ -24,6 +24,7 @@ pub struct ShippingRecords {
     pub targets: BTreeMap<u64, TargetRecord>,
     pub shipments: BTreeMap<ShipmentId, ShipmentRecord>,
     pub schedules: BTreeMap<u64, BackupScheduleRecord>,
+    pub damage: BTreeMap<u64, DamageRecord>,
     pub remotes: BTreeMap<u64, RemoteRecord>,
     pub mirrors: BTreeMap<MirrorId, MirrorRecord>,
     pub moves: BTreeMap<MoveId, MoveRecord>,
@@ -86,16 +87,28 @@ pub struct TargetRecord {
     pub target: Locked<Target>,
 }
 
-/// It stays for an hour after its end, and then for as long as it has a snapshot or something names it.
+/// A backup that has been found damaged. It stays for as long as status is to warn of that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SeenDamage {
-    /// An instant restore may have gone on from another since.
+pub struct DamageRecord {
+    pub gate: Gate<12>,
     pub target: String,
-    pub unix_seconds: u64,
+    pub name: String,
+    /// Without this, its entry is damaged, which no other backup shares.
+    pub data: Option<DamagedData>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedData {
+    pub place: Place,
+    /// When the backup was taken.
+    pub taken_unix_seconds: u64,
+    /// When the damage was found, or marked if that was later.
+    pub known_unix_seconds: u64,
     /// Whether the bucket tells later backups of it. One that is full or read-only has taken no mark.
     pub is_marked: bool,
 }
 
+/// It stays for an hour after its end, and then for as long as it has a snapshot or something names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShipmentRecord {
     pub gate: Gate<11>,
@@ -104,8 +117,6 @@ pub struct ShipmentRecord {
     pub job: Job,
     /// What names the pin of one that reads a backup. It is random, since another cell can have a shipment with the same identifier.
     pub pin: Added<12, ShipmentId>,
-    /// It has found its backup damaged, and the volume has no sound one yet.
-    pub damage_seen: Added<12, SeenDamage>,
     /// The metadata has been restored from before the end of this backup, or of the one that this clears away.
     pub may_be_whole: Added<12, ()>,
     /// When it began or ended, by the cell's clock.

@@ -23,10 +23,13 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_LAG: Duration = Duration::from_secs(600);
 
+pub(super) fn parse_identity(text: &str) -> Option<SnapshotIdentity> {
+    Some(SnapshotIdentity(u128::from_str_radix(text, 16).ok()?.to_be_bytes()))
+}
+
 /// Reads the identity in the path of a pin, a table or a pack.
 fn identity_in(path: &str) -> Option<SnapshotIdentity> {
-    let number = u128::from_str_radix(path.split('/').nth(3)?, 16).ok()?;
-    Some(SnapshotIdentity(number.to_be_bytes()))
+    parse_identity(path.split('/').nth(3)?)
 }
 
 impl Vault {

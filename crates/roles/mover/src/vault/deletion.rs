@@ -16,17 +16,22 @@ const RESERVE: &str = "reserve";
 const RESERVE_BYTES: usize = 64 << 10;
 
 impl Vault {
-    /// Without a `place`, its entry is damaged. Only that is removed, and the family's next sweep takes the rest.
+    /// Without a `place`, its entry is damaged, and the rolls are searched for its name.
     pub async fn delete(&self, name: &str, place: Option<Place>) -> Result<()> {
         if let Some((backup, place)) = pinned_by(name).zip(place) {
             return self.release(name, backup, place).await;
         }
         let entry = unless_damaged(self.entry(name, Presence::Possible).await)?;
         self.remove([RESERVE.into()]).await?;
-        if !matches!(entry, Some(Entry::Live(it)) if Some(it.place) != place) {
+        let is_spared = matches!(entry, Some(Entry::Live(it)) if Some(it.place) != place);
+        if !is_spared {
             ask(self.bucket.put(path_of_tombstone(name), Bytes::new())).await?;
             self.remove([path_of_entry(name)]).await?;
         }
+        let place = match place {
+            None if !is_spared => self.all_members().await?.remove(name),
+            given => given,
+        };
         let Some(place) = place else { return Ok(()) };
         self.erase(place).await?;
         self.free_room(place).await

@@ -199,7 +199,7 @@ impl Vault {
     ) -> Result<Parcel> {
         let read = async |layer: &Layer| match read(layer).await {
             Err(Setback::Final(why)) if why.code == ErrorCode::BackupDamaged => {
-                let is_marked = self.mark_as_damaged(place, layer).await;
+                let is_marked = self.mark_as_damaged(place, layer.serial).await;
                 Err(Setback::Final(why.naming(Subject::Cause, (!is_marked).then_some(UNMARKED))))
             }
             outcome => outcome,

@@ -3,18 +3,21 @@
 //! Its editions are numbered, and each is created only if it is absent. So whoever creates one has proof that the edition which
 //! it has read was the newest. A superseded edition is emptied and stays, since a paused mover could otherwise create it again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use weir_commands::identities::SnapshotIdentity;
 use weir_commands::shipments::{Backup, Place};
 
-use super::{Layer, Presence, Table, Vault, ask, unless_damaged};
+use super::census::parse_identity;
+use super::{Presence, REQUESTS_AT_ONCE, Table, Vault, ask, unless_damaged};
 use crate::mover::Result;
 
+const ROLLS: &str = "rolls";
 /// A mover that has lost a race for an edition waits for up to this long.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// One mark makes later backups read all that they inherit, so these two need not cover all damage.
@@ -74,12 +77,12 @@ impl Roll {
 }
 
 fn path_of_edition(place: Place, number: u64) -> String {
-    format!("rolls/{}/{number}", place.family)
+    format!("{ROLLS}/{}/{number}", place.family)
 }
 
 /// It is a copy of a late edition, from which the newest is found.
 fn path_of_copy(place: Place) -> String {
-    format!("rolls/{}/copy", place.family)
+    format!("{ROLLS}/{}/copy", place.family)
 }
 
 impl Vault {
@@ -135,11 +138,30 @@ impl Vault {
         }
     }
 
-    /// Returns whether the roll has a mark. A bucket that takes no writes must not keep a reader from reporting the damage.
-    pub(super) async fn mark_as_damaged(&self, place: Place, &Layer { serial, .. }: &Layer) -> bool {
-        if self.marked.borrow().len() >= MOST_MARKS_OF_A_SHIPMENT || self.marked.borrow().contains(&serial) {
-            return true;
-        }
+    /// Puts the backups that release 0.4.0 has written on their rolls, so that no sweep needs a list to find them again.
+    pub(super) async fn adopt(&self, backups: &[Backup]) {
+        let mut families = BTreeMap::<_, Vec<&Backup>>::new();
+        backups.iter().for_each(|it| families.entry(it.place.family).or_default().push(it));
+        let adopt = async |all: Vec<&Backup>| {
+            let _unless_it_takes_no_writes =
+                self.amend(all[0].place, |roll| all.iter().for_each(|it| roll.adopt(it))).await;
+        };
+        stream::iter(families.into_values()).for_each_concurrent(REQUESTS_AT_ONCE, &adopt).await;
+    }
+
+    /// Returns the members of all the rolls that a list shows, by their names.
+    pub(super) async fn all_members(&self) -> Result<BTreeMap<String, Place>> {
+        let paths = self.list(ROLLS.into()).await?;
+        let families = BTreeSet::from_iter(paths.filter_map(|it| parse_identity(it.split('/').nth(1)?)));
+        let read = async |family| {
+            let members = self.roll(Place { family, identity: family }).await?.members.into_iter();
+            Ok(Vec::from_iter(members.map(|it| (it.name, Place { family, identity: it.identity }))))
+        };
+        let all = stream::iter(families).map(&read).buffer_unordered(REQUESTS_AT_ONCE).try_concat().await;
+        all.map(BTreeMap::from_iter)
+    }
+
+    pub async fn mark(&self, place: Place, serial: u64) -> Result<()> {
         let mark = |roll: &mut Roll| {
             if !roll.damaged.contains(&serial) {
                 if roll.damaged.len() >= MOST_MARKS {
@@ -149,9 +171,17 @@ impl Vault {
                 roll.checked.clear();
             }
         };
+        self.amend(place, mark).await.map(drop)
+    }
+
+    /// Returns whether the roll has a mark. A bucket that takes no writes must not keep a reader from reporting the damage.
+    pub(super) async fn mark_as_damaged(&self, place: Place, serial: u64) -> bool {
+        if self.marked.borrow().len() >= MOST_MARKS_OF_A_SHIPMENT || self.marked.borrow().contains(&serial) {
+            return true;
+        }
         for _ in 0..TRIES_OF_A_MARK {
-            match self.amend(place, mark).await {
-                Ok(_) => {
+            match self.mark(place, serial).await {
+                Ok(()) => {
                     self.marked.borrow_mut().insert(serial);
                     return true;
                 }

@@ -91,10 +91,10 @@ fn formats_match_their_samples() {
             }
         }
         load(&bucket, &folder);
-        let found = world.block_on(vault.find(Selection::Page { volume: None, after: None })).unwrap();
-        assert_eq!(found.backups, [backup(1), backup(2)]);
         let roll = world.block_on(vault.roll(backup(1).place)).unwrap();
         assert!(!roll.is_incomplete && roll.members.len() == if version == FIRST_VERSION { 0 } else { 2 });
+        let found = world.block_on(vault.find(Selection::Page { volume: None, after: None })).unwrap();
+        assert_eq!(found.backups, [backup(1), backup(2)]);
         let mut expected = BTreeMap::<u64, Parcel>::new();
         for (backup, nth) in found.backups.iter().zip(1..) {
             changes(nth)
@@ -175,13 +175,17 @@ mod of_the_first_release {
         }
     }
 
-    fn delete_in_turn(first: usize, faults: BucketFaults) {
+    /// Unless it `is_listed` before the faults, the backups' names come from a copy of the bucket.
+    fn delete_in_turn(first: usize, faults: BucketFaults, is_listed: bool) {
         let world = World::new(0);
-        let bucket = SimBucket::new(&world.host());
-        load(&bucket, &samples().join("bucket-of-0.4.0"));
-        let vault = Vault::new(&world.host(), Rc::new(bucket.clone()), KEY);
-        let backups =
-            world.block_on(vault.find(Selection::Page { volume: None, after: None })).unwrap().backups;
+        let [(bucket, vault), (_, copy)] = [(); 2].map(|()| {
+            let bucket = SimBucket::new(&world.host());
+            load(&bucket, &samples().join("bucket-of-0.4.0"));
+            (bucket.clone(), Vault::new(&world.host(), Rc::new(bucket), KEY))
+        });
+        let listing =
+            if is_listed { &vault } else { &copy }.find(Selection::Page { volume: None, after: None });
+        let backups = world.block_on(listing).unwrap().backups;
         assert_eq!(backups.len(), FILLINGS.len());
         bucket.set_faults(faults);
         let order = [0, 1, 2, 3].map(|nth| (first + nth) % 4);
@@ -202,15 +206,24 @@ mod of_the_first_release {
         let lacking = |part: &str| BucketFaults { never_listed: vec![part.into()], ..Default::default() };
         let lagging = BucketFaults { list_lag: std::time::Duration::from_secs(60), ..Default::default() };
         for faults in [BucketFaults::default(), lacking("/tables/"), lacking("backups/"), lagging] {
-            (0..4).for_each(|first| delete_in_turn(first, faults.clone()));
+            (0..4).for_each(|first| delete_in_turn(first, faults.clone(), false));
         }
     }
 
     /// Nothing leads to an untouched clone's backup but its table and its entry.
+    fn hiding_the_clone() -> BucketFaults {
+        let never_listed = vec!["/tables/15a87501".into(), "backups/clone".into()];
+        BucketFaults { never_listed, ..Default::default() }
+    }
+
+    #[test]
+    fn a_backup_that_has_been_listed_once_outlasts_the_others() {
+        delete_in_turn(1, hiding_the_clone(), true);
+    }
+
     #[test]
     #[should_panic(expected = "is missing")]
     fn a_backup_that_no_list_ever_shows_outlasts_the_others() {
-        let never_listed = vec!["/tables/15a87501".into(), "backups/clone".into()];
-        delete_in_turn(1, BucketFaults { never_listed, ..Default::default() });
+        delete_in_turn(1, hiding_the_clone(), false);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,6 +28,7 @@ const MAX_BLOCKS: usize = SECTION_BLOCKS as usize * 3 / 2;
 const AUDITED_EVERY: u64 = 32;
 /// A backup waits for these reads of one byte each.
 const PACKS_CHECKED_AT_ONCE: usize = 64;
+const TIDIED_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Writer<'a> {
     vault: &'a Vault,
@@ -38,6 +40,10 @@ pub struct Writer<'a> {
     broken: BTreeSet<u64>,
     /// Damage has been found since its base was begun, so it reads all that it inherits.
     is_base_suspect: bool,
+    /// An earlier try may have left packs that no table names.
+    is_repeated: bool,
+    /// The packs that this try has begun to store, and that no saved progress can name, by their sections.
+    unsaved: RefCell<BTreeMap<u64, String>>,
 }
 
 /// The new layer has these blocks, and lies on so many of the inherited ones.
@@ -75,9 +81,10 @@ impl<'a> Writer<'a> {
             },
             None => empty.clone(),
         };
-        let pin = match vault.create(&path_of(backup.place, PINS), &pin).await? {
-            true => Some(pin),
-            false => vault.get::<Table>(&path_of(backup.place, PINS), Presence::Expected).await?,
+        let is_repeated = !vault.create(&path_of(backup.place, PINS), &pin).await?;
+        let pin = match is_repeated {
+            false => Some(pin),
+            true => vault.get::<Table>(&path_of(backup.place, PINS), Presence::Expected).await?,
         };
         let pin = pin.ok_or_else(|| Setback::Passing("another mover has just ended this backup".into()))?;
         let base = base.filter(|it| it.place.identity == pin.identity);
@@ -108,7 +115,23 @@ impl<'a> Writer<'a> {
         let broken = broken_sections(vault, backup.place, &table, async { Ok(roll) }).await?;
         // What an earlier try has written may be gone too.
         table.end = broken.first().map_or(table.end, |&section| section.min(table.end));
-        Ok(Some(Self { vault, backup, table: table.into(), inherited_sections, broken, is_base_suspect }))
+        let (table, unsaved) = (table.into(), RefCell::default());
+        Ok(Some(Self {
+            vault,
+            backup,
+            table,
+            inherited_sections,
+            broken,
+            is_base_suspect,
+            is_repeated,
+            unsaved,
+        }))
+    }
+
+    /// Takes back what the next try would store again, so that a backup which keeps failing does not fill its target.
+    pub async fn abandon(self) {
+        let removal = self.vault.remove(self.unsaved.into_inner().into_values());
+        let _until_the_backup_ends = self.vault.host.timeout(TIDIED_WITHIN, removal).await;
     }
 
     pub fn first_section(&self) -> u64 {
@@ -123,7 +146,8 @@ impl<'a> Writer<'a> {
     /// All sections must have been written. The backup gets its name only if the bucket has all its packs. If
     /// another mover has been quicker, that one's table stands.
     pub async fn commit(self) -> Result<()> {
-        let table = Table { end: self.backup.size_bytes.div_ceil(SECTION_BYTES), ..self.table.into_inner() };
+        let mut table =
+            Table { end: self.backup.size_bytes.div_ceil(SECTION_BYTES), ..self.table.into_inner() };
         let (vault, place, path) = (self.vault, self.backup.place, path_of(self.backup.place, TABLES));
         let lack = async |table: &Table| {
             let broken = broken_sections(vault, place, table, vault.roll(place)).await?;
@@ -136,12 +160,21 @@ impl<'a> Writer<'a> {
             .map_or(Ok(()), |why| Err(Setback::Passing(why)))?;
         if !vault.create(&path, &table).await? {
             let ended = || Setback::Passing("another mover has just ended this backup".into());
-            let standing = vault.get(&path, Presence::Expected).await?.ok_or_else(ended)?;
-            lack(&standing)
+            table = vault.get(&path, Presence::Expected).await?.ok_or_else(ended)?;
+            lack(&table)
                 .await?
                 .map_or(Ok(()), |why| Err(Setback::Final(refusal!(BackupDamaged, "{why}"))))?;
         }
-        vault.create(&path_of_entry(&self.backup.name), self.backup).await.map(drop)
+        vault.create(&path_of_entry(&self.backup.name), self.backup).await?;
+        if self.is_repeated {
+            // No other table can name a pack of this backup that its own does not.
+            let needed = BTreeSet::from_iter(table.packs(place));
+            let removal = async {
+                vault.remove(vault.list(path_of(place, PACKS)).await?.filter(|it| !needed.contains(it))).await
+            };
+            let _until_the_next_sweep = vault.host.timeout(TIDIED_WITHIN, removal).await;
+        }
+        Ok(())
     }
 
     fn layers_of(&self, section: u64) -> Vec<Layer> {
@@ -294,6 +327,7 @@ impl Sink for Writer<'_> {
             let (pack, index_bytes) =
                 host.offload_if_large(parcel.len() * BLOCK_BYTES, move || pack::build(&seal, &parcel)).await;
             layers.push(Layer { bytes: pack.len() as u32, index_bytes, ..layer });
+            self.unsaved.borrow_mut().insert(section, path.clone());
             ask(bucket.put(path, pack)).await?;
         }
         match layers.is_empty() {
@@ -307,6 +341,7 @@ impl Sink for Writer<'_> {
         let (path, mut done) =
             (path_of(self.backup.place, PROGRESS), Table { end, ..self.table.borrow().clone() });
         done.sections.split_off(&end);
+        self.unsaved.replace_with(|all| all.split_off(&end));
         ask(self.vault.bucket.put(path.clone(), self.vault.sealed(&path, &done))).await
     }
 }

@@ -46,6 +46,9 @@ pub enum Command {
         volume: Option<String>,
         #[arg(long, value_name = "TARGET")]
         from: String,
+        /// Only the backups and restores that other clusters have begun. If such a cluster is gone, delete them to free their room
+        #[arg(long, conflicts_with = "volume")]
+        unfinished: bool,
     },
     /// Make a new volume from a backup
     Restore {
@@ -127,7 +130,14 @@ impl Command {
                     false => format!("Making {names} in {to}. `weir backup shipments` shows how far."),
                 })
             }
-            Self::List { volume, from } => {
+            Self::List { from, unfinished: true, .. } => {
+                let names = client.list_unfinished_backups(&from).await?;
+                output.show(&names, || match names.is_empty() {
+                    true => "No other cluster has anything unfinished there.".into(),
+                    false => names.join("\n"),
+                })
+            }
+            Self::List { volume, from, .. } => {
                 let backups = client.list_backups(&from, volume).await?;
                 output.show(&backups, || table(&backups))
             }

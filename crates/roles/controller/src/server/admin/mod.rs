@@ -229,7 +229,9 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::PinBackup(it, to) => dispatcher
             .answer_query(to, |leader| inquire(leader, it.number, move |state| state.pin_backup(it))),
         AdminCall::StartImport(call, to) => answer(dispatcher, to, |state| state.start_import(call)),
-        AdminCall::GiveSourceAgain(call, to) => answer(dispatcher, to, |state| state.give_source_again(call)),
+        AdminCall::GiveSourceAgain(it, to) => dispatcher.answer(to, |leader| {
+            inquire(leader, it.number, move |state| state.give_source_again(it.clone()))
+        }),
         AdminCall::FindOwner(call, to) => {
             query_as(Output::Route, dispatcher, to, |state| state.find_owner(call))
         }

@@ -1,34 +1,64 @@
-//! Damage that a restore or a verification has found in a backup. Its record stays, and status warns, until the backup's volume
-//! has a sound one. The mover marks the damage in the bucket too, for the backups of other volumes, cells and clusters.
+//! Damage that has been found in a backup. Status warns of damaged data until the backup's volume has a sound one, and of a
+//! damaged entry until that is gone. The bucket gets a mark too, for the backups of other volumes, cells and clusters.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_commands::shipments::{Backup, Finding, Selection, ShipmentId, UNMARKED};
+use rand::Rng;
+use weir_commands::shipments::{Backup, Finding, Question, Selection, ShipmentId, UNMARKED};
 use weir_commands::snapshots::volume_name_of;
-use weir_core::compat::Added;
+use weir_core::compat::Gate;
 use weir_host::Instant;
 use weir_wire::{AdminError, ErrorCode, Subject, Warning, warning};
 
 use super::ControllerState;
-use crate::records::{SeenDamage, ShipmentRecord};
+use crate::records::{DamageRecord, DamagedData, Key};
 
 /// Another cell or cluster may make the sound backup, so the bucket is asked this often.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(20);
 const LOOKS_AT_ONCE: usize = 4;
+/// No further damaged entry is recorded beyond this many records, since a command finds it again.
+const MOST_RECORDS: usize = 1024;
 
-/// When the bucket is next asked for each shipment that has found damage.
 #[derive(Default)]
-pub(super) struct Looks(BTreeMap<ShipmentId, Instant>);
+pub(super) struct Findings {
+    records: BTreeMap<u64, DamageRecord>,
+    /// When the bucket is next asked about each, and what.
+    looks: BTreeMap<u64, (Instant, Look)>,
+}
 
-/// Returns the backup that it has found damaged.
-fn damage_of(record: &ShipmentRecord) -> Option<(&Backup, &SeenDamage)> {
-    record.backup_read().zip(record.damage_seen.get())
+#[derive(Clone, Copy)]
+enum Look {
+    /// It leaves the mark that the reader could not.
+    Mark,
+    /// It finds the damaged backup, and its volume's later ones.
+    Later,
+    /// It finds whether a volume that this cell lacks has any backup left.
+    Any,
+}
+
+enum Step {
+    Mended,
+    Stands,
+    /// This is the same look again until a mover has answered.
+    Next(Look),
+}
+
+impl Findings {
+    pub(super) fn new(records: BTreeMap<u64, DamageRecord>) -> Self {
+        let looks = records.keys().map(|&number| (number, (Instant::default(), Look::Mark))).collect();
+        Self { records, looks }
+    }
+
+    fn number_of(&self, target: &str, name: &str) -> Option<u64> {
+        self.records.iter().find(|(_, it)| it.target == target && it.name == name).map(|(&number, _)| number)
+    }
 }
 
 /// Whether a backup that nobody has read cannot have inherited the damage. Without a mark, any of the same family can.
-fn is_spared(later: &Backup, (damaged, seen): (&Backup, &SeenDamage)) -> bool {
-    later.unix_seconds >= seen.unix_seconds && (seen.is_marked || later.place.family != damaged.place.family)
+fn is_spared(later: &Backup, data: DamagedData) -> bool {
+    later.unix_seconds >= data.known_unix_seconds
+        && (data.is_marked || later.place.family != data.place.family)
 }
 
 impl ControllerState {
@@ -38,15 +68,45 @@ impl ControllerState {
         let Some(backup) = record.backup_read().filter(|_| why.code == ErrorCode::BackupDamaged) else {
             return;
         };
-        let (target, Backup { name, place, .. }) = (record.target.clone(), backup.clone());
+        let (target, Backup { name, place, unix_seconds, .. }) = (record.target.clone(), backup.clone());
         let is_marked = !why.is_about(Subject::Cause, UNMARKED);
         self.give_up_bases(&target, |job| {
             (!is_marked || volume_name_of(&job.name) == volume_name_of(&name))
                 && job.cut.as_ref().is_some_and(|it| it.backup.place.family == place.family)
         });
-        let seen = SeenDamage { target, unix_seconds: self.shipping.unix_seconds, is_marked };
-        self.shipping.record_mut(id).damage_seen = Added::if_switched_on(self.cell.cluster_version(), seen);
-        self.save_shipment(id);
+        let known_unix_seconds = self.shipping.unix_seconds;
+        let data = DamagedData { place, taken_unix_seconds: unix_seconds, known_unix_seconds, is_marked };
+        self.record_damage(target, name, Some(data));
+    }
+
+    pub(super) fn note_damaged_entries(&mut self, target: &str, names: &[String]) {
+        for name in names {
+            let known = &self.shipping.damage;
+            if known.number_of(target, name).is_none() && known.records.len() < MOST_RECORDS {
+                self.record_damage(target.into(), name.clone(), None);
+            }
+        }
+    }
+
+    fn record_damage(&mut self, target: String, name: String, data: Option<DamagedData>) {
+        let Ok(gate) = Gate::open(self.cluster_version()) else { return };
+        if let Some(earlier) = self.shipping.damage.number_of(&target, &name) {
+            self.forget_damage(earlier);
+        }
+        let number = self.cx.rng.random();
+        self.put_damage(number, DamageRecord { gate, target, name, data });
+        self.shipping.damage.looks.insert(number, (self.cx.now + BETWEEN_LOOKS, Look::Mark));
+    }
+
+    fn put_damage(&mut self, number: u64, record: DamageRecord) {
+        self.cx.put(Key::Damage(number), &record);
+        self.shipping.damage.records.insert(number, record);
+    }
+
+    fn forget_damage(&mut self, number: u64) {
+        self.shipping.damage.records.remove(&number);
+        self.shipping.damage.looks.remove(&number);
+        self.cx.delete(Key::Damage(number));
     }
 
     /// A backup is sound if it has been [spared](is_spared). So is one that has been read whole, but an older one than the
@@ -56,80 +116,104 @@ impl ControllerState {
         let made = record.backup_job().and_then(|job| Some(&job.cut.as_ref()?.backup));
         // A hydration leaves out what its guest has overwritten.
         let read = record.backup_read().filter(|_| record.hydration_job().is_none());
-        let Some(sound) = made.or(read) else { return };
-        let mended = self.shipping.records.iter().filter(|(_, it)| {
-            damage_of(it).is_some_and(|(damaged, seen)| {
-                seen.target == record.target
-                    && volume_name_of(&damaged.name) == volume_name_of(&sound.name)
-                    && match made {
-                        Some(made) => is_spared(made, (damaged, seen)),
-                        None => sound.unix_seconds >= damaged.unix_seconds,
-                    }
-            })
-        });
-        Vec::from_iter(mended.map(|(&id, _)| id)).into_iter().for_each(|id| self.forget_damage(id));
+        let is_mended = |it: &DamageRecord| match (it.data, made.or(read)) {
+            // It has been deleted, or read after all.
+            (None, _) => it.name == record.backup_name(),
+            (Some(data), Some(sound)) if volume_name_of(&it.name) == volume_name_of(&sound.name) => {
+                match made {
+                    Some(made) => is_spared(made, data),
+                    None => sound.unix_seconds >= data.taken_unix_seconds,
+                }
+            }
+            (Some(_), _) => false,
+        };
+        let mended =
+            self.shipping.damage.records.iter().filter(|(_, it)| it.target == record.target && is_mended(it));
+        Vec::from_iter(mended.map(|(&number, _)| number)).into_iter().for_each(|it| self.forget_damage(it));
     }
 
-    fn forget_damage(&mut self, id: ShipmentId) {
-        self.shipping.record_mut(id).damage_seen = Added::default();
-        self.save_shipment(id);
-    }
-
-    /// Returns whether its record must stay for the damage that it has found.
-    pub(super) fn watch_damage(&mut self, id: ShipmentId) -> bool {
-        let has_damage = damage_of(&self.shipping.records[&id]).is_some();
-        if has_damage {
-            self.shipping.looks.0.entry(id).or_insert(self.cx.now + BETWEEN_LOOKS);
-        }
-        has_damage
-    }
-
-    pub(super) fn look_for_sound_backups(&mut self) {
-        let mut due = Vec::from_iter(self.shipping.looks.0.iter().map(|(&id, &at)| (at, id)));
-        due.retain(|it| it.0 <= self.cx.now);
-        due.sort_unstable();
-        for (_, id) in due.into_iter().take(LOOKS_AT_ONCE) {
-            let Some(is_mended) = self.look_for_sound_backup(id) else { continue };
-            self.shipping.looks.0.remove(&id);
-            if is_mended {
-                self.forget_damage(id);
+    pub(super) fn follow_damage(&mut self) {
+        let mut due = Vec::from_iter(self.shipping.damage.looks.iter().map(|(&number, &it)| (number, it)));
+        due.retain(|(_, (at, _))| *at <= self.cx.now);
+        due.sort_unstable_by_key(|&(number, (at, _))| (at, number));
+        for (number, (at, look)) in due.into_iter().take(LOOKS_AT_ONCE) {
+            let next = match self.look_at_damage(number, look) {
+                Ok(Step::Mended) => None,
+                Err(why) if why.code == ErrorCode::NoSuchTarget => None,
+                Ok(Step::Next(look)) => Some((at, look)),
+                Err(_) if matches!(look, Look::Mark) => Some((at, Look::Later)),
+                Ok(Step::Stands) | Err(_) => Some((self.cx.now + BETWEEN_LOOKS, Look::Mark)),
+            };
+            match next {
+                Some(next) => _ = self.shipping.damage.looks.insert(number, next),
+                None => self.forget_damage(number),
             }
         }
     }
 
-    /// Returns `None` until a mover has answered. A volume that is gone needs no backup once its damaged one is gone too.
-    fn look_for_sound_backup(&mut self, id: ShipmentId) -> Option<bool> {
-        let Some((backup, seen)) = self.shipping.records.get(&id).and_then(damage_of) else {
-            return Some(false);
+    /// A volume that is gone needs no backup once its damaged one is gone too. But among several cells, one that this cell
+    /// lacks may be in another, so then all its backups must be gone.
+    fn look_at_damage(&mut self, number: u64, look: Look) -> Result<Step, AdminError> {
+        let record = self.shipping.damage.records[&number].clone();
+        let (name, volume) = (&record.name, volume_name_of(&record.name));
+        let target = self.shipping.target(&record.target)?.clone();
+        let page = |after| Some(Selection::Page { volume: Some(volume.into()), after });
+        let question = match (look, record.data) {
+            (Look::Mark, Some(data)) if !data.is_marked => {
+                Question::Mark(record.gate, target, data.place, number)
+            }
+            (Look::Mark, _) => return Ok(Step::Next(Look::Later)),
+            (_, None) => Question::Bucket(target, Some(Selection::One(name.clone()))),
+            // Names sort by their times, so this page begins with the damaged one.
+            (Look::Later, _) => Question::Bucket(
+                target,
+                page(name.rsplit_once('-').map(|it| it.0.to_owned()).filter(|it| it.contains('@'))),
+            ),
+            (Look::Any, _) => Question::Bucket(target, page(None)),
         };
-        let (backup, seen) = (backup.clone(), seen.clone());
-        let (name, volume) = (&backup.name, volume_name_of(&backup.name));
-        // Names sort by their times, so this page begins with the damaged one.
-        let after = name.rsplit_once('-').map(|it| it.0.to_owned()).filter(|it| it.contains('@'));
-        match self.inquire_at(id.0, &seen.target, &Selection::Page { volume: Some(volume.into()), after }) {
-            Ok(finding) => finding.map(|Finding { backups, damaged, .. }| {
-                let is_listed = damaged.contains(name) || backups.iter().any(|it| it.name == *name);
-                // One of the same second may have been begun before, by another cell.
-                backups
+        let Some(Finding { backups, damaged, .. }) = self.ask_about_bucket(number, question)? else {
+            return Ok(Step::Next(look));
+        };
+        let is_mended = match (look, record.data) {
+            (_, None) => damaged.is_empty(),
+            (Look::Mark, Some(data)) => {
+                let data =
+                    DamagedData { is_marked: true, known_unix_seconds: self.shipping.unix_seconds, ..data };
+                self.put_damage(number, DamageRecord { data: Some(data), ..record });
+                false
+            }
+            (Look::Any, _) => backups.is_empty() && damaged.is_empty(),
+            // One of the same second may have been begun before, by another cell.
+            (_, Some(data))
+                if backups
                     .iter()
-                    .any(|it| it.unix_seconds != seen.unix_seconds && is_spared(it, (&backup, &seen)))
-                    || !is_listed && self.volumes.named(volume).is_none()
-            }),
-            Err(why) => Some(why.code == ErrorCode::NoSuchTarget),
-        }
+                    .any(|it| it.unix_seconds != data.known_unix_seconds && is_spared(it, data)) =>
+            {
+                true
+            }
+            _ if damaged.contains(name) || backups.iter().any(|it| it.name == *name) => false,
+            _ if self.volumes.named(volume).is_some() => false,
+            _ if self.cx.config.has_directory => return Ok(Step::Next(Look::Any)),
+            _ => true,
+        };
+        Ok(if is_mended { Step::Mended } else { Step::Stands })
     }
 
     pub(super) fn damage_warning(&self) -> Option<Warning> {
-        let (backup, SeenDamage { target, is_marked, .. }) =
-            self.shipping.records.values().find_map(damage_of)?;
-        let (name, volume) = (&backup.name, volume_name_of(&backup.name));
-        let unmarked = " The target has taken no mark of this, so other cells and clusters can still build on it: verify it again \
-                        with room and the right to write, and then verify the new one.";
-        let more = if *is_marked { "" } else { unmarked };
-        let warning = warning!(
-            BackupDamaged,
-            "Backup {name} in '{target}' is damaged, and other backups may share the damage. Make a sound one with `weir backup create {volume} --to {target}`, or delete it if that volume is gone.{more}"
-        );
+        let DamageRecord { target, name, data, .. } = self.shipping.damage.records.values().next()?;
+        let volume = volume_name_of(name);
+        let unmarked = " The target has taken no mark of this yet, so other cells and clusters can still build on it: give it \
+                        room and the right to write first.";
+        let warning = match data.map(|it| if it.is_marked { "" } else { unmarked }) {
+            Some(more) => warning!(
+                BackupDamaged,
+                "Backup {name} in '{target}' is damaged, and other backups may share the damage. Make a sound one with `weir backup create {volume} --to {target}`, or delete that volume's backups if it is gone.{more}"
+            ),
+            None => warning!(
+                BackupDamaged,
+                "The entry of backup {name} in '{target}' is damaged, so it cannot be restored. Make sure that the volume has another, and delete it."
+            ),
+        };
         Some(warning.volume(volume))
     }
 }

@@ -53,15 +53,21 @@ impl ControllerState {
         Ok(self.report_on_shipment(id))
     }
 
-    pub fn give_source_again(&mut self, call: GiveSourceAgain) -> Result<ShipmentReport, AdminError> {
+    pub fn give_source_again(&mut self, call: GiveSourceAgain) -> Result<Option<ShipmentReport>, AdminError> {
         self.gate_of_shipping()?;
-        let GiveSourceAgain { volume, mut source, target, is_forced, .. } = call;
+        let GiveSourceAgain { number, volume, mut source, target, is_forced, .. } = call;
         let own = self.hydrations().find(|(_, job)| job.id == Some(volume));
         let (id, job) = own.ok_or_else(|| refusal!(NoSuchShipment, "the volume is not hydrating"))?;
+        let job = job.clone();
         let wrong = |given: &str, why: &str| Err(refusal!(WrongSource, "{given} {why}"));
         match (&job.source, &mut source) {
             (Source::Backup(old), Source::Backup(new)) if old.place == new.place => {
-                self.shipping.target(&target)?;
+                let pin = self.pin_of_reader(id).unwrap_or(id);
+                let question = Question::Pin(self.shipping.target(&target)?.clone(), new.clone(), pin);
+                let found = self.ask_mover(number, question);
+                if found.map_err(|why| why.context("the backup cannot be protected there"))?.is_none() {
+                    return Ok(None);
+                }
             }
             (Source::Foreign(old), Source::Foreign(new)) if old.size_bytes == new.size_bytes => {
                 Location::parse(&new.url)?;
@@ -85,12 +91,12 @@ impl ControllerState {
                 return wrong(new.name(), &why);
             }
         }
-        let job = Job::Hydrate(Box::new(HydrationJob { source, ..job.clone() }));
+        let job = Job::Hydrate(Box::new(HydrationJob { source, ..job }));
         let record = self.shipping.record_mut(id);
         (record.job, record.target) = (job, target);
         self.save_shipment(id);
         self.take_from_mover(id);
-        Ok(self.report_on_shipment(id))
+        Ok(Some(self.report_on_shipment(id)))
     }
 
     /// What has held it up is forgotten.

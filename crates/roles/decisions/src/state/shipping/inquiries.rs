@@ -33,8 +33,10 @@ impl ControllerState {
         selection: &Selection,
     ) -> Result<Option<Finding>, AdminError> {
         selection.check()?;
-        let target = self.shipping.target(target)?.clone();
-        self.ask_about_bucket(number, Question::Bucket(target, Some(selection.clone())))
+        let question = Question::Bucket(self.shipping.target(target)?.clone(), Some(selection.clone()));
+        let finding = self.ask_about_bucket(number, question)?;
+        finding.iter().for_each(|it| self.note_damaged_entries(target, &it.damaged));
+        Ok(finding)
     }
 
     pub(super) fn ask_about_bucket(

@@ -12,6 +12,7 @@ mod cuts;
 mod damage;
 mod hydration;
 mod inquiries;
+mod kept;
 mod leases;
 mod locks;
 mod memory;
@@ -55,7 +56,8 @@ pub struct Shipping {
     remotes: BTreeMap<String, (Shelf, Remote)>,
     targets: BTreeMap<String, (Shelf, Target)>,
     unidentified: targets::Unidentified,
-    looks: damage::Looks,
+    damage: damage::Findings,
+    census: kept::Census,
     /// Each has the number in its record's key.
     schedules: BTreeMap<(VolumeId, String), (u64, BackupScheduleRecord)>,
     records: BTreeMap<ShipmentId, ShipmentRecord>,
@@ -95,7 +97,7 @@ fn time_in_name(unix_seconds: u64) -> String {
 
 impl Shipping {
     pub fn new(
-        ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves, departures }: ShippingRecords,
+        ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves, departures, damage }: ShippingRecords,
         keys: &Keys,
     ) -> Self {
         let remotes = remotes.iter().map(|(&number, it)| unlock(keys, number, &it.remote));
@@ -103,6 +105,7 @@ impl Shipping {
         let mut shipping = Self {
             remotes: remotes.map(|it| (it.1.name.clone(), it)).collect(),
             targets: targets.map(|it| (it.1.name.clone(), it)).collect(),
+            damage: damage::Findings::new(damage),
             mirrors: mirrors::Mirrors::new(mirrors),
             moves: moves::Moving::new(moves, departures),
             schedules: schedules
@@ -192,14 +195,13 @@ impl ControllerState {
 
     fn add_shipment(&mut self, gate: Gate<11>, id: ShipmentId, target: String, job: Job) {
         self.free_identifier(id);
-        let (since, (pin, damage_seen, may_be_whole, saved_bytes, end, ended_unix_seconds)) =
+        let (since, (pin, may_be_whole, saved_bytes, end, ended_unix_seconds)) =
             (self.clock.read(self.cx.now), Default::default());
         let mut record = ShipmentRecord {
             gate,
             target,
             job,
             pin,
-            damage_seen,
             may_be_whole,
             since,
             saved_bytes,
@@ -272,7 +274,8 @@ impl ControllerState {
         let Some(gate) = self.gate_of_shipping().ok().filter(|_| self.takes_commands()) else { return };
         self.lock_clear_ones(gate);
         self.identify_targets(gate);
-        self.look_for_sound_backups();
+        self.follow_damage();
+        self.look_at_kept_backups();
         self.watch_movers();
         self.watch_inquiries();
         if !self.shipping.schedules.is_empty() || !self.shipping.records.is_empty() {
@@ -301,7 +304,7 @@ impl ControllerState {
             if let Err(why) = self.check_can_fill(id, age).and_then(|()| self.check_can_back_up(id)) {
                 self.end_shipment(id, Err(why));
             }
-        } else if !self.watch_damage(id) && self.drop_needless_snapshot(id) && self.may_forget(id) {
+        } else if self.drop_needless_snapshot(id) && self.may_forget(id) {
             self.forget_shipment(id);
         }
     }

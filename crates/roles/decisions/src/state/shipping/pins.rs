@@ -22,6 +22,16 @@ impl ControllerState {
         record.pin.get().copied().or(record.hydration_job().map(|_| id))
     }
 
+    /// Whether a shipment that has not ended makes the backup, or has the pin, with that name. Two targets may be one bucket.
+    pub(super) fn is_at_work_on(&self, name: &str) -> bool {
+        self.shipping.records.iter().filter(|(_, it)| it.end.is_none()).any(|(&id, it)| {
+            match self.pin_of_reader(id).zip(it.backup_read()) {
+                Some((pin, backup)) => pin_of(pin, backup).0 == name,
+                None => it.backup_read().is_none() && it.backup_name() == name,
+            }
+        })
+    }
+
     /// Returns `None` until a mover has answered. An instant restore whose backup cannot be pinned ends.
     pub fn pin_backup(&mut self, PinBackup { number, id, .. }: PinBackup) -> Result<Option<()>, AdminError> {
         self.gate_of_shipping()?;

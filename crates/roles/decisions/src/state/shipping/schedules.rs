@@ -325,7 +325,9 @@ impl ControllerState {
     pub fn counts_on_backup(&self, CountsOnBackup { target, name, .. }: &CountsOnBackup) -> bool {
         let mut jobs =
             self.shipping.records.values().filter(|it| it.target == *target).filter_map(|it| it.backup_job());
-        self.keeper_of(target, name).is_some() || jobs.any(|it| it.is_base && it.name == *name)
+        self.keeper_of(target, name).is_some()
+            || jobs.any(|it| it.is_base && it.name == *name)
+            || self.is_at_work_on(name)
     }
 
     /// A backup that an operator deletes is no base any more, and does not count among those that are kept.

@@ -246,7 +246,24 @@ fn status_warns_for_as_long_as_another_cell_may_build_on_damage_without_a_mark()
 }
 
 #[test]
-#[should_panic(expected = "status is silent")]
+fn damage_is_marked_once_the_bucket_takes_writes_again_and_another_cell_then_does_not_inherit_it() {
+    let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
+    let (Site { cluster, client }, disk) = (&site, site.create_in(Some(CellId(0)), "disk", 40 * MIB, false));
+    [0, 16 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 8192));
+    let name = back_up(&site, &disk).name;
+    rot(&site, "/0-");
+    cluster.bucket.set_faults(BucketFaults { is_read_only: true, ..Default::default() });
+    let restore = || Restore { cell: Some(CellId(1)), ..Site::restoring(&name, "new") };
+    cluster.wait("a restore", site.ship(async |it| client.restore_backup(it, restore()).await)).unwrap_err();
+    cluster.world.run_for(60 * SECOND);
+    cluster.restart(weir_sim::Machine::Controller(1));
+    cluster.bucket.set_faults(BucketFaults::default());
+    cluster.world.run_for(60 * SECOND);
+    site.check(&back_up(&site, &disk));
+    cluster.wait_until("the warning to end", || !warns_of_damage(&site));
+}
+
+#[test]
 fn status_warns_of_a_backup_whose_entry_is_damaged() {
     let (site, disk) = with_disk(1);
     let name = back_up(&site, &disk).name;
@@ -254,10 +271,11 @@ fn status_warns_of_a_backup_whose_entry_is_damaged() {
     assert_eq!(verify(&site, &name), Err(ErrorCode::BackupDamaged));
     site.cluster.world.run_for(60 * SECOND);
     assert!(warns_of_damage(&site), "status is silent");
+    site.cluster.wait("a deletion", site.try_delete(&name)).unwrap();
+    assert!(!warns_of_damage(&site));
 }
 
 #[test]
-#[should_panic(expected = "status is silent")]
 fn the_warning_outlasts_the_damaged_backup_of_another_cell_s_volume() {
     let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
     let (Site { cluster, client }, disk) = (&site, site.create_in(Some(CellId(1)), "disk", 40 * MIB, false));
@@ -271,6 +289,8 @@ fn the_warning_outlasts_the_damaged_backup_of_another_cell_s_volume() {
     cluster.wait("a deletion", deletion).unwrap();
     cluster.world.run_for(60 * SECOND);
     assert!(warns_of_damage(&site), "status is silent");
+    site.listed().iter().for_each(|it| drop(cluster.wait("a deletion", site.try_delete(it)).unwrap()));
+    cluster.wait_until("the warning to end", || !warns_of_damage(&site));
 }
 
 #[test]

@@ -371,6 +371,19 @@ fn an_instant_restore_goes_on_from_another_target_that_has_its_backup() {
 }
 
 #[test]
+fn an_instant_restore_is_not_sent_to_a_copy_that_cannot_protect_its_backup() {
+    let (site @ Site { cluster, client }, source) = &with_disk(1);
+    let (_, shipment, _) = unfinished(site, source);
+    let copy = weir_commands::shipments::Target { name: "copy".into(), ..Site::target() };
+    cluster.wait("a target", client.add_target(copy)).unwrap();
+    paths_with(site, "/pins/").iter().for_each(|it| cluster.bucket.tamper(it, None));
+    cluster.bucket.set_faults(weir_world::BucketFaults { is_read_only: true, ..Default::default() });
+    let outcome = cluster.wait("a source", client.restore_again(&"new".into(), "copy", &shipment.name));
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::BucketUnavailable);
+    assert_eq!(super::look_at(site, &shipment).target, Site::TARGET);
+}
+
+#[test]
 fn status_warns_of_damage_as_soon_as_a_guest_has_met_it() {
     let site = Site::new(0, Shape { movers: 1, ..Shape::of_mebibytes(&[512; 5]) });
     let (cluster, source) = (&site.cluster, site.create("disk", 1 << 40));

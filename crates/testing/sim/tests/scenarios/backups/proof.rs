@@ -196,11 +196,10 @@ fn a_backup_whose_entry_was_damaged_gives_its_room_back_with_its_family_s_next_d
 }
 
 #[test]
-#[should_panic(expected = "a lost cluster's pin keeps its packs")]
 fn the_room_of_a_backup_that_a_lost_cluster_has_left_unfinished_can_be_freed() {
     let (lost, disk) = with_disk(1);
     back_up(&lost, &disk);
-    start_backup(&lost, "disk");
+    let started = start_backup(&lost, "disk");
     while paths_with(&lost, "/pins/").is_empty() {
         lost.cluster.world.run_for(MILLISECOND);
     }
@@ -210,10 +209,66 @@ fn the_room_of_a_backup_that_a_lost_cluster_has_left_unfinished_can_be_freed() {
         .objects()
         .into_iter()
         .for_each(|(path, data)| heir.cluster.bucket.tamper(&path, Some(data)));
-    heir.listed()
-        .iter()
-        .for_each(|name| drop(heir.cluster.wait("a deletion", heir.try_delete(name)).unwrap()));
+    let delete = |name: &String| drop(heir.cluster.wait("a deletion", heir.try_delete(name)).unwrap());
+    heir.listed().iter().for_each(delete);
+    assert!(!paths_with(&heir, "/packs/").is_empty(), "nothing shows that the other cluster is gone");
+    assert_eq!(unfinished(&heir), [started.name]);
+    unfinished(&heir).iter().for_each(delete);
     assert!(paths_with(&heir, "/packs/").is_empty(), "a lost cluster's pin keeps its packs");
+    assert!(unfinished(&heir).is_empty());
+}
+
+fn unfinished(Site { cluster, client }: &Site) -> Vec<String> {
+    cluster.wait("a list", client.list_unfinished_backups(Site::TARGET)).unwrap()
+}
+
+#[test]
+fn the_pin_of_a_restore_is_deleted_only_from_another_cluster() {
+    let (lost, disk) = with_disk(1);
+    let made = back_up(&lost, &disk);
+    lost.cluster.bucket.tamper(&paths_with(&lost, "/packs/")[0], None);
+    lost.cluster.wait("a restore", lost.restore_instantly(&made.name, "new")).unwrap();
+    let heir = Site::new(1, Shape { movers: 1, ..Shape::roomy(5) });
+    lost.cluster
+        .bucket
+        .objects()
+        .into_iter()
+        .for_each(|(path, it)| heir.cluster.bucket.tamper(&path, Some(it)));
+    let [pin] = &unfinished(&heir)[..] else { panic!("the restore is not listed") };
+    assert!(unfinished(&lost).is_empty());
+    assert_eq!(
+        lost.cluster.wait("a deletion", lost.try_delete(pin)).unwrap_err().code,
+        ErrorCode::TargetInUse
+    );
+    for name in [&made.name, pin] {
+        heir.cluster.wait("a deletion", heir.try_delete(name)).unwrap();
+    }
+    await_no_packs(&heir);
+}
+
+#[test]
+fn a_family_s_last_backup_gives_its_room_back_although_its_entry_is_damaged() {
+    let (site, disk) = with_disk(1);
+    let made = back_up(&site, &disk);
+    site.cluster.bucket.tamper(&format!("backups/{}", made.name.replace('@', "/")), Some("rot".into()));
+    site.cluster.wait("a deletion", site.delete(&made));
+    assert_eq!([paths_with(&site, "/packs/"), paths_with(&site, "/tables/")].concat(), [""; 0]);
+}
+
+#[test]
+fn a_backup_whose_target_refuses_one_pack_does_not_store_the_others_again_and_again() {
+    let (site, disk) = with_disk(1);
+    [0, 16, 32].into_iter().for_each(|at| write(&site, &disk, at * MIB, 8192));
+    site.cluster.bucket.set_faults(BucketFaults { unwritable: strings(&["/0-"]), ..Default::default() });
+    let started = start_backup(&site, "disk");
+    for _ in 0..120 {
+        site.cluster.world.run_for(SECOND);
+        assert!(paths_with(&site, "/packs/").len() <= 4, "{:?}", paths_with(&site, "/packs/"));
+    }
+    site.cluster.bucket.set_faults(BucketFaults::default());
+    assert!(super::is_done_within(&site, &started, 300 * SECOND));
+    assert_eq!(paths_with(&site, "/packs/").len(), 3);
+    site.cluster.wait("a verification", site.try_verify(&started.name)).unwrap();
 }
 
 #[test]

@@ -155,7 +155,6 @@ fn a_purged_volume_s_yearly_schedule_does_not_keep_its_target() {
 }
 
 #[test]
-#[should_panic(expected = "the schedule counts on a backup that is gone")]
 fn a_schedule_does_not_count_a_backup_that_another_cluster_has_deleted() {
     let (site, _disk) = with_disk(1);
     let cluster = &site.cluster;
