@@ -220,9 +220,9 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A test forged new pieces when it meant to undo a forgery](bugs/a-test-forged-what-it-meant-to-mend.md)
 - [A repeated abort took the running guest's disk](bugs/abort-beside-a-lingering-source.md)
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
-- [An added cell has no mover and no target](bugs/added-cell-has-no-mover.md)
+- [An added cell had no mover and no target](bugs/added-cell-has-no-mover.md)
 - [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)
-- [An instant restore hangs when it is pointed at a read-only copy](bugs/again-to-a-read-only-copy.md)
+- [An instant restore hung when it was pointed at a read-only copy](bugs/again-to-a-read-only-copy.md)
 - [A volume that is always on flash falls to spindles](bugs/always-on-flash-falls-to-spindles.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [The API's import could never succeed](bugs/api-import-never-worked.md)
@@ -253,7 +253,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A client that took the gateways in turn had a cap at each (P46)](bugs/caps-in-turn.md)
 - [A snapshot kept for ever the cap that it was taken under (P46)](bugs/caps-of-snapshots.md)
 - [A cell that was gone could not be replaced under a running gateway](bugs/cell-gone-for-good.md)
-- [A cell that refuses is chosen again and again](bugs/cells-that-refuse-are-chosen.md)
+- [A cell that refused was chosen again and again](bugs/cells-that-refuse-are-chosen.md)
 - [A snapshot forgot its last writes when the map's memory was short](bugs/checkpoint-of-a-snapshot.md)
 - [Maintenance and drains were approved unchecked (R4)](bugs/checks-without-facts.md)
 - [Calls at once for a multi-attach volume ended the wrong attachment, or none](bugs/cinder-calls-at-once.md)
@@ -313,9 +313,9 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A drain said to erase a node that had data](bugs/drain-believes-an-old-store.md)
 - [A drain counted nodes in doubt as room](bugs/drain-counts-doubted.md)
 - [New data took reserved room while a node was draining](bugs/drain-frees-no-room.md)
-- [Draining a cell pages](bugs/drain-of-a-cell-pages.md)
+- [Draining a cell paged](bugs/drain-of-a-cell-pages.md)
 - [A drain vouched for blank files beneath a late mount](bugs/drain-vouches.md)
-- [A drained cell counts as free space](bugs/drained-cell-counts-as-free.md)
+- [A drained cell counted as free space](bugs/drained-cell-counts-as-free.md)
 - [A node whose only flash had been drained vouched for nothing after a restart](bugs/drained-flash-vouches-for-nothing.md)
 - [A drain said that a node could be erased while it was still a recorder](bugs/drained-node-still-records.md)
 - [Two drains that never ended](bugs/drains-that-never-end.md)
@@ -566,7 +566,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
-- [A retired cell stops tenants in all others](bugs/retired-cell-stops-tenants.md)
+- [A retired cell stopped tenants in all others](bugs/retired-cell-stops-tenants.md)
 - [A returned disk names tenants](bugs/returned-disks-name-tenants.md)
 - [Nodes that returned after a repair stopped all overwrites](bugs/returned-nodes-stop-overwrites.md)
 - [A snapshot's merge could drop a lost page of its map that had returned](bugs/returned-page-of-a-snapshot.md)
@@ -619,10 +619,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway's stale version deposed every leader](bugs/stale-gate-deposes-every-leader.md)
 - [After a failover, old data could not be read in a later outage](bugs/stale-layouts.md)
 - [Stale summaries counted as live for good](bugs/stale-summaries.md)
-- [A stalled backup stores its packs again at each try](bugs/stalled-backup-fills-its-target.md)
+- [A stalled backup stored its packs again at each try](bugs/stalled-backup-fills-its-target.md)
 - [A standby passed for the disk that had got its source's name](bugs/standby-under-another-disks-name.md)
 - [A standby that had lost blocks showed a lag of a second, and was promoted](bugs/standby-with-lost-blocks.md)
-- [Status misses two kinds of damaged backup](bugs/status-misses-damaged-backups.md)
+- [Status missed two kinds of damaged backup](bugs/status-misses-damaged-backups.md)
 - [The manual's steps for a new machine and a second site stopped halfway](bugs/steps-that-stop-halfway.md)
 - [A gateway that was stopping said that a volume did not exist](bugs/stopping-gateway-denies-volumes.md)
 - [One stray node of another cell stopped all writes and repairs (M10)](bugs/stray-node.md)
@@ -675,7 +675,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An upgrade stops a tenant's snapshots without a word](bugs/upgrade-stops-a-tenants-snapshots.md)
 - [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
 - [Mirrors used up a cell's volume numbers](bugs/volume-numbers-run-out.md)
-- [A volume that gets no flash stays pending](bugs/volume-without-flash-stays-pending.md)
+- [A volume that got no flash stayed pending](bugs/volume-without-flash-stays-pending.md)
 - [`volume move --wait` failed for a move that had succeeded](bugs/wait-denied-a-finished-move.md)
 - [Guests that wait stop the others of their gateway](bugs/waiting-guests-stop-all-others.md)
 - [Two imports that wait for room stop a whole mover](bugs/waiting-imports-stop-a-mover.md)

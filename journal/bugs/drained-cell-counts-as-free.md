@@ -1,9 +1,9 @@
-# A drained cell counts as free space
+# A drained cell counted as free space
 
 **How it showed.** An independent test of an operator's chores at 7384e329 drained one of two cells. Status offered 453 MiB, of which 227 could be written.
 
 **The cause.** The status of a cluster adds up all its cells, whether they take volumes or not.
 
-**It is open.** No fix has been tried. The sums should leave a drained cell out.
+**The fix.** The sum, the dashboard and the capacity that platforms get all take a drained cell's free space as none. The cell's own figures stay, since its remaining volumes can still write there.
 
-**The test.** `a_drained_cell_does_not_count_as_free_space` in `scenarios::moves::drains` is expected to fail.
+**The test** is `a_drained_cell_does_not_count_as_free_space`, which failed before.

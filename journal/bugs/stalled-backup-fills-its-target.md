@@ -6,7 +6,7 @@
 
 **The cause.** Each try draws new serials, and the saved progress covers only the sections before the one that fails.
 
-**The fix.** A try that fails removes the packs that it has begun and that no progress of its own can name. Nobody else knows their serials, so that needs no further proof. A backup that has taken several tries also removes, once its table stands, each of its packs that the table lacks. That covers a mover that has died.
+**The fix.** A try that fails removes the packs that it has begun and that no progress of its own can name. Nobody else knows their serials, so that needs no further proof. Our first attempt removed them at once, and the uploads that it had dropped arrived afterwards. It now waits for each, for up to 5 s. A backup that has taken several tries also removes, once its table stands, each of its packs that the table lacks. That covers a mover that has died.
 
 **Other options.** A serial that follows from the contents would make a repeat overwrite its own pack, but two releases may compress differently, and a table has each pack's length. To save the sections beyond the gap would spare the link too, but changes what the progress means to a mover of 0.4.0.
 

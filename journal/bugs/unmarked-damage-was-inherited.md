@@ -15,6 +15,8 @@ The record of the damage also keeps its own target. Before, `restore --again` fr
 
 **The second fix.** Another cell or cluster still built on the damage for good, even once the bucket had room again. So the cell now keeps the mark as a debt too, and has a mover try it every 20 s. It no longer knows the pack, and need not: any mark makes later backups read all that they inherit. Only a backup from after the mark ends the warning.
 
+**A gap.** Another independent test found that a backup which was waiting at the full bucket went on afterwards, with the rot, and became a base. Such backups now fail when unmarked damage is found in their family. The test is `a_backup_that_waits_at_a_full_bucket_does_not_pass_on_damage_that_could_not_be_marked`.
+
 **What no fix can do.** A cluster with read-only credentials has no way to tell the writer, since the bucket is all that they share. It goes on warning, and says so. The writer finds the damage by its own comparison of a 32nd in each backup.
 
 **The tests** are `damage_in_a_bucket_that_takes_no_mark_is_not_inherited_from_a_template`, `damage_is_marked_once_the_bucket_takes_writes_again_and_another_cell_then_does_not_inherit_it` and `status_warns_for_as_long_as_another_cell_may_build_on_damage_without_a_mark`.

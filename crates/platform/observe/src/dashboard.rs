@@ -97,11 +97,11 @@ impl Source {
     pub async fn unusable_cells(&self) -> Vec<(CellId, WarningCode)> {
         let Cells::All(cells) = &self.cells else { return Vec::new() };
         let check = async |(controllers, cell): (&Controllers, CellId)| match self
-            .ask(controllers, &GetRoom { cell, copies: 2 })
+            .ask(controllers, &GetRoom::as_probe(cell))
             .await
         {
-            Ok(Ok(_)) => None,
-            Ok(Err(_)) => Some((cell, WarningCode::CellRefusesDirectory)),
+            Ok(Err(why)) if GetRoom::shows_fault(&why) => Some((cell, WarningCode::CellRefusesDirectory)),
+            Ok(_) => None,
             Err(_) => Some((cell, WarningCode::CellUnreachable)),
         };
         join_all(cells.iter().zip((0..=u16::MAX).map(CellId)).map(check))

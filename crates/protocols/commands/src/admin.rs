@@ -28,6 +28,7 @@ use crate::names::{
     NoteOutlived, PurgeVolumes, ReleaseNames, RenameVolume, UndeleteVolume,
 };
 use crate::pages::{ListSnapshotPage, ListVolumePage};
+use crate::places::{GetPlaces, OfferPlaces, Places};
 use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
 use crate::schedules::{ListSchedules, ScheduleReport, SetSchedule};
 use crate::seen::{Bearer, FindBearers};
@@ -127,6 +128,8 @@ weir_rpc::service! {
         2460: InspectForeign by Operator => Outcome<Option<Foreign>>,
         2461: StartImport by Operator => Outcome<ShipmentReport>,
         4700: GiveSourceAgain by Operator => Outcome<Option<ShipmentReport>>,
+        4710: GetPlaces by Mover => Outcome<Places>,
+        4711: OfferPlaces by Mover => Outcome<()>,
         2462: FindOwner by Mover => Answer<Option<Owner>>,
         2465: PinBackup by Operator | Platform => Outcome<Option<()>>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,

@@ -154,6 +154,10 @@ impl AdminCall {
                 Change::of([name_of(call.volume)], format!("{:?} {:?}", call.name, call.plan))
             }
             Self::AddTarget(call, _) => Change::of([&call.target.name], call.target.address.to_string()),
+            Self::OfferPlaces(it, _) => {
+                let targets = it.places.targets.iter().map(|it| &it.name);
+                Change::of(targets.chain(it.places.remotes.iter().map(|it| &it.name)), "")
+            }
             Self::RemoveTarget(call, _) => Change::of([&call.name], ""),
             Self::StartShipment(call, _) => {
                 let (name, verb) = match &call.order {

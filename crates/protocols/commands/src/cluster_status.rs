@@ -15,12 +15,23 @@ impl Status {
         let labelled = cells.iter().copied().map(|(cell, status)| Status {
             warnings: status.warnings.iter().map(|warning| in_cell(cell, warning)).collect(),
             no_bound_reason: status.no_bound_reason.as_ref().map(|why| format!("in cell {cell}, {why}")),
-            ..status.clone()
+            ..status.clone().with_room_on_offer()
         });
         let mut sum = labelled.reduce(Status::plus).unwrap_or_default();
         sum.warnings
             .extend(cells.iter().filter_map(|(cell, it)| Some(in_cell(*cell, &it.propose_move(&cells)?))));
         if cells.len() < all.len() { sum.without_claims_of_all() } else { sum }
+    }
+
+    /// A cell that is being drained takes no new volume, so its room is not free.
+    pub fn with_room_on_offer(mut self) -> Status {
+        if self.moves.get().is_some_and(|it| it.draining_cells > 0) {
+            self.free_bytes
+                .values_mut()
+                .chain(self.free_once_striped_bytes.values_mut())
+                .for_each(|it| *it = 0);
+        }
+        self
     }
 
     /// A sum that lacks a cell keeps its figures, but drops whatever an operator would take for true of the whole cluster.

@@ -11,6 +11,7 @@ use weir_wire::control::spares::GetReadiness;
 use weir_wire::control::{ListNames, Ping};
 use weir_wire::types::uses::HeldNames;
 use weir_wire::types::{Answer, Outcome, VolumeInfo};
+use weir_wire::{AdminError, ErrorCode};
 
 use crate::admin::ListCells;
 use crate::guarded::{GrowIfUnchanged, IfUnchanged, Revisions};
@@ -90,12 +91,33 @@ pub struct GetRoom {
     pub copies: u8,
 }
 
+impl GetRoom {
+    /// Anybody may ask this to find out whether the directory can use a cell.
+    pub fn as_probe(cell: CellId) -> Self {
+        Self { cell, copies: 2 }
+    }
+
+    /// Whether a cell that refuses the probe refuses its directory. One that only takes no new volume goes on serving.
+    pub fn shows_fault(why: &AdminError) -> bool {
+        matches!(why.code, ErrorCode::WrongCell | ErrorCode::StoreRefused)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
     /// How much new user data will really be accepted.
     pub free_bytes: u64,
     /// How much of that the cell's volumes may yet take: their sizes, less what they hold.
     pub promised_bytes: u64,
+    /// How much more it can keep always on flash.
+    pub flash_bytes: Added<12, u64>,
+}
+
+impl Room {
+    pub fn promise(&mut self, size_bytes: u64, flash_bytes: u64) {
+        self.promised_bytes = self.promised_bytes.saturating_add(size_bytes);
+        self.flash_bytes = self.flash_bytes.map(|it| it.saturating_sub(flash_bytes));
+    }
 }
 
 /// Lists the cell's volumes, and makes sure that no [`ChangeVolumes`] which is still on its way can change the list.

@@ -18,6 +18,7 @@ pub mod mirrors;
 pub mod moves;
 pub mod names;
 pub mod pages;
+pub mod places;
 pub mod recovery;
 #[cfg(test)]
 mod samples;
@@ -27,6 +28,7 @@ pub mod seen;
 pub mod settings;
 pub mod shipments;
 pub mod snapshots;
+pub mod spread;
 pub mod status;
 pub mod tenants;
 pub mod turns;

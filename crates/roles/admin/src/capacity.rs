@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use weir_commands::admin::{GetProvisioned, GetStatus, Provisioned};
+use weir_commands::directory::{GetRoom, Room};
+use weir_commands::spread::{Need, spread};
 use weir_commands::volumes::Compression;
 use weir_core::compat::Gate;
 use weir_core::{CellId, Policy};
@@ -32,12 +34,41 @@ pub struct Free {
 }
 
 impl Client {
+    /// Returns the cells that take volumes with so many copies. It fails if there is none.
+    pub(crate) async fn rooms_besides(
+        &self,
+        left_out: Option<CellId>,
+        copies: u8,
+    ) -> Result<Vec<(CellId, Room)>> {
+        let cells =
+            self.own_cells().await?.into_iter().zip((0..).map(CellId)).filter(|it| Some(it.1) != left_out);
+        let rooms =
+            cells.map(async |(client, cell)| Ok((cell, client.ask(&GetRoom { cell, copies }).await??)));
+        let which = if left_out.is_some() { "no other cell takes volumes" } else { "no cell takes volumes" };
+        Ok(crate::client::those_up(join_all(rooms).await).map_err(|why| why.context(which))?.0)
+    }
+
+    /// Chooses the cell for data that a mover is to bring. A repeat goes where the first try went.
+    pub(crate) async fn choose_cell(
+        &self,
+        policy: Policy,
+        need: Need,
+        has_first_try: impl AsyncFn(&Client) -> Result<bool>,
+    ) -> Result<CellId> {
+        let (tries, rooms) =
+            join(self.of_each_cell(has_first_try), self.rooms_besides(None, policy.copies())).await;
+        match tries?.into_iter().zip((0..).map(CellId)).find(|(it, _)| *it == Ok(true)) {
+            Some((_, cell)) => Ok(cell),
+            None => Ok(spread(rooms?, 1, need)?[0]),
+        }
+    }
+
     /// Asks all cells at once. Each may fail by itself.
     pub async fn capacity(&self) -> Result<Vec<(CellId, Result<CellCapacity>)>> {
         let call = GetProvisioned { gate: Gate::ALWAYS };
         let ask = async |cell: &Client| {
             let (status, provisioned) = join(cell.ask(&GetStatus), cell.ask(&call)).await;
-            let status = status?;
+            let status = status?.with_room_on_offer();
             let free = |policy: Policy| {
                 let key = policy.copies().to_string();
                 let [bytes, once_striped_bytes] = [&status.free_bytes, &status.free_once_striped_bytes]

@@ -146,19 +146,10 @@ impl Client {
         self.check_may::<DrainCell>()?;
         let client = self.one_of_several_cells(cell).await?;
         if is_on && client.moves_here().await?.drain.is_none() {
-            self.free_bytes_besides(cell, 2).await?;
+            self.rooms_besides(Some(cell), 2).await?;
         }
         client.order(&DrainCell { gate: client.gate_of_version_11().await?, cell, is_on }).await?;
         Ok(client.moves_here().await.map_err(AdminError::in_part)?.drain)
-    }
-
-    /// Returns the most that any other cell has free.
-    async fn free_bytes_besides(&self, drained: CellId, copies: u8) -> Result<u64> {
-        let others = self.cells().await?.into_iter().zip((0..).map(CellId)).filter(|it| it.1 != drained);
-        let rooms = others.map(async |(client, cell)| client.ask(&GetRoom { cell, copies }).await?);
-        let rooms = crate::client::those_up(futures::future::join_all(rooms).await);
-        let rooms = rooms.map_err(|why| why.context("no other cell takes volumes"))?.0;
-        Ok(rooms.iter().map(|it| it.free_bytes).max().unwrap_or(0))
     }
 
     /// Returns once the cell has no volume. Those that have clients are waited for.
@@ -172,9 +163,9 @@ impl Client {
             if under_way.is_empty() {
                 trouble = drain.obstacle;
                 if let Some(next) = drain.next.first()
-                    && self.free_bytes_besides(cell, next.copies).await? < next.stored_bytes
+                    && let Err(why) = next.choose_cell(self.rooms_besides(Some(cell), next.copies).await?)
                 {
-                    trouble = Some(format!("no other cell has room for volume '{}'", next.name));
+                    trouble = Some(why.message);
                 }
             }
             progress.set(progress.get().note_left(drain.stored_bytes));

@@ -6,11 +6,9 @@
 //! directory has recorded that. Its cell is then made to match, however often either of them crashes.
 //!
 //! - `volume_index`: the records, and what each cell must do to match them. No I/O.
-//! - `spread`: which cell a new volume goes to. No I/O.
 //! - `leader`: one term, the calls that it answers, and a `reconciler` for each cell, which keeps that in line with the records.
 
 mod leader;
-mod spread;
 mod volume_index;
 
 use std::cell::RefCell;

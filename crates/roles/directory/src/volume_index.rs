@@ -310,6 +310,19 @@ impl VolumeIndex {
         }
     }
 
+    /// Returns the sizes of the volumes that the cell has yet to create, and is to keep always on flash.
+    pub fn pending_flash_bytes(&self, cell: CellId) -> u64 {
+        let sizes = self.entries.values().filter(|it| it.cell == cell).map(|it| match it.stage {
+            Stage::Coming { size_bytes, flash, .. }
+                if flash.get() == Some(&weir_core::FlashClass::Always) =>
+            {
+                size_bytes
+            }
+            _ => 0,
+        });
+        sizes.fold(0, u64::saturating_add)
+    }
+
     /// Records new clones, in their snapshot's cell. The names must be free.
     pub fn create_clones(&mut self, call: &CloneSnapshot, snapshot: &VolumeInfo) {
         let stage = Stage::Cloning {

@@ -7,6 +7,7 @@
 //! a [`volume`] or a backup in a [`vault`]. [`replica`] copies between volumes, and [`remotes`] reaches other clusters.
 //! [`hydration`] supplies a volume that is in use.
 
+mod cells;
 mod copy;
 mod hydration;
 mod leases;
@@ -20,9 +21,10 @@ pub mod vault;
 mod volume;
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::rc::Rc;
 
-use futures::future::select_all;
+use futures::future::{select, select_all};
 use tokio::sync::Semaphore;
 use weir_admin::Client;
 use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
@@ -37,7 +39,15 @@ const SECTIONS_IN_MEMORY: usize = 16;
 /// The other hydrations only fetch what guests wait for, so that some volumes are whole soon.
 const HYDRATIONS_AT_ONCE: usize = 4;
 
+/// It stores nothing, so it simply begins again when a cell has been added.
 pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: Monitor) -> Infallible {
+    loop {
+        serve_known_cells(host.clone(), config.clone(), open_bucket.clone(), &monitor).await;
+        tracing::info!("a cell has been added");
+    }
+}
+
+async fn serve_known_cells(host: Host, config: Config, open_bucket: OpenBucket, monitor: &Monitor) {
     let client = Rc::new(Client::at(&host, &config.cluster));
     let cells = loop {
         match client.cells().await {
@@ -70,5 +80,6 @@ pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: M
             copied_bytes: watched.copied_bytes.get(),
         },
     });
-    select_all(cells.into_iter().map(|cell| Box::pin(leases::serve(&mover, cell)))).await.0
+    let growth = cells::until_one_is_added(&client, &mover.config.cluster, cells.len());
+    select(select_all(cells.iter().map(|cell| Box::pin(leases::serve(&mover, cell)))), pin!(growth)).await;
 }

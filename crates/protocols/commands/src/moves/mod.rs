@@ -4,9 +4,12 @@ mod stage;
 
 use serde::{Deserialize, Serialize};
 pub use stage::{Attempt, Stage, Step};
-use weir_core::compat::Gate;
-use weir_core::{CellId, VolumeId};
+use weir_core::compat::{Added, Gate};
+use weir_core::{CellId, FlashClass, VolumeId};
 use weir_wire::AdminError;
+
+use crate::directory::Room;
+use crate::spread::{Need, spread};
 
 /// It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +94,20 @@ pub struct Candidate {
     /// About what it and its snapshots hold.
     pub stored_bytes: u64,
     pub copies: u8,
+    pub flash: Added<12, FlashClass>,
+}
+
+impl Candidate {
+    /// Chooses among other cells than its own.
+    pub fn choose_cell(&self, mut rooms: Vec<(CellId, Room)>) -> Result<CellId, AdminError> {
+        let Self { size_bytes, stored_bytes, flash, .. } = *self;
+        rooms.retain(|(_, room)| room.free_bytes >= stored_bytes);
+        let need = Need { size_bytes, stored_bytes, flash: flash.get().copied().unwrap_or_default() };
+        let chosen = spread(rooms, 1, need).map(|all| all[0]);
+        chosen.map_err(|why| {
+            why.reworded(|why| format!("no other cell has room for volume '{}' ({why})", self.name))
+        })
+    }
 }
 
 /// A cell's part of status.

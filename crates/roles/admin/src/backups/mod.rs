@@ -19,6 +19,7 @@ use weir_commands::shipments::{
     self as calls, CountsOnBackup, Finding, Inquire, Order, Selection, ShipmentId, StartBackups,
     StartShipment,
 };
+use weir_commands::spread::Need;
 use weir_commands::volumes::{CreateVolumes, Filler};
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, FlashClass, Policy, VolumeId};
@@ -286,9 +287,11 @@ impl Client {
         let (id, policy) = (ShipmentId(creation.request), creation.policy);
         creation.check()?;
         if creation.cell.is_none() && self.cells().await?.len() > 1 {
-            creation.cell = Some(
-                self.roomiest_cell(policy, async |cell| Ok(cell.shipment_here(id).await?.is_some())).await?,
-            );
+            let (size_bytes, flash) =
+                (creation.size_bytes, creation.flash.get().copied().unwrap_or_default());
+            let has_first_try = async |cell: &Client| Ok(cell.shipment_here(id).await?.is_some());
+            let need = Need { size_bytes, stored_bytes: size_bytes, flash };
+            creation.cell = Some(self.choose_cell(policy, need, has_first_try).await?);
         }
         let cell = self.cell_numbered(creation.cell.unwrap_or_default()).await?;
         creation.filled_by = Added::if_switched_on(cell.cluster_version().await?, Filler::Shipment);
@@ -313,22 +316,5 @@ impl Client {
                 .in_part()
             }),
         }
-    }
-
-    /// A repeat goes where the first try went.
-    pub(crate) async fn roomiest_cell(
-        &self,
-        policy: Policy,
-        has_first_try: impl AsyncFn(&Client) -> Result<bool>,
-    ) -> Result<CellId> {
-        let look = async |cell: &Client| {
-            let free_bytes = cell.ask(&weir_commands::admin::GetStatus).await?.free_bytes;
-            Ok((has_first_try(cell).await?, free_bytes.get(&policy.copies().to_string()).copied()))
-        };
-        let looks: Vec<Result<_>> =
-            futures::future::join_all(self.own_cells().await?.into_iter().map(look)).await;
-        let best =
-            looks.iter().zip(0..).filter_map(|(look, cell)| Some((look.as_ref().ok()?, CellId(cell)))).max();
-        best.map(|(_, cell)| cell).ok_or_else(|| refusal!(CellUnavailable, "no cell answers"))
     }
 }

@@ -93,7 +93,7 @@ impl Client {
     /// or none.
     pub(crate) async fn objection_to_directory(&self) -> Option<Warning> {
         let Peer::Cell(cell) = self.peer else { return None };
-        let why = self.ask(&GetRoom { cell, copies: 2 }).await.ok()?.err()?;
+        let why = self.ask(&GetRoom::as_probe(cell)).await.ok()?.err().filter(GetRoom::shows_fault)?;
         Some(warning!(CellRefusesDirectory, "The directory cannot use cell {cell}: {why}.").cell(cell))
     }
 
@@ -106,16 +106,19 @@ impl Client {
         Ok(cells)
     }
 
+    /// Returns the cells that the directory has met, which take calls only at the stores that it knows for them.
+    pub async fn cells_at_their_stores(&self) -> Result<Vec<&Client>> {
+        let stores = self.ask(&ListCellStores { gate: Gate::ALWAYS }).await?;
+        let cells = self.cells().await?.into_iter().zip(0..=u16::MAX);
+        let met = cells.filter_map(|(cell, id)| Some((cell, *stores.get(&CellId(id))?)));
+        let met = met
+            .inspect(|(cell, store)| cell.controllers.iter().for_each(|link| link.keep_to_cell_of(*store)));
+        Ok(met.map(|(cell, _)| cell).collect())
+    }
+
     /// Has a controller of another cluster at a cell's address refuse all further calls.
     async fn keep_to_own_cells(&self) -> Result<()> {
-        let learn = async || {
-            let stores = self.ask(&ListCellStores { gate: Gate::ALWAYS }).await?;
-            for (cell, id) in self.cells().await?.into_iter().zip(0..=u16::MAX) {
-                let Some(&store) = stores.get(&CellId(id)) else { continue };
-                cell.controllers.iter().for_each(|link| link.keep_to_cell_of(store));
-            }
-            Result::Ok(())
-        };
+        let learn = async || self.cells_at_their_stores().await.map(drop);
         self.keeps_to_stores.get_or_try_init(learn).await.copied()
     }
 

@@ -10,6 +10,7 @@ use weir_commands::mirrors::{
     MirrorChange, MirrorId, MirrorReport, PER_PAGE, Part, check_group, check_rpo,
 };
 use weir_commands::seen::FindBearers;
+use weir_commands::spread::Need;
 use weir_commands::volumes::{CreateVolumes, Filler};
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy};
@@ -64,7 +65,10 @@ impl Client {
         let number = match cell {
             None if self.cells().await?.len() > 1 => {
                 let has_first_try = async |cell: &Client| Ok(cell.mirror_here(mirror).await?.is_some());
-                Some(self.roomiest_cell(policy.unwrap_or(volumes[0].policy), has_first_try).await?)
+                let size_bytes = volumes.iter().map(|it| it.size_bytes).fold(0, u64::saturating_add);
+                let first = volumes[0].settings().changed_to(policy, flash);
+                let need = Need { size_bytes, stored_bytes: size_bytes, flash: first.flash };
+                Some(self.choose_cell(first.policy, need, has_first_try).await?)
             }
             given => given,
         };

@@ -273,6 +273,13 @@ impl Recording {
         self.lead.take_if(|lead| lead.last_revision <= self.saved_revision);
     }
 
+    /// Lets the store alone count, once an operator has given up every recorder. Call this only if no node is left to have data.
+    pub fn save_without_recorders(&mut self, cx: &Context) {
+        if self.is_validated() && self.roster.is_some() && self.members().is_empty() {
+            (self.saved_revision, self.shown) = (cx.metadata_version.revision, Some(cx.metadata_version));
+        }
+    }
+
     pub fn is_saved(&self, revision: u64) -> bool {
         revision <= self.saved_revision
     }

@@ -51,6 +51,7 @@ impl ControllerState {
         Ok(Room {
             free_bytes: self.writable_bytes(copies),
             promised_bytes: self.space.sums(&self.volumes).get(Sum::UnwrittenBytes),
+            flash_bytes: Added::if_switched_on(self.cell.cluster_version(), self.flash_left_to_promise()),
         })
     }
 

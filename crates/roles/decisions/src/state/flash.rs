@@ -114,18 +114,21 @@ impl ControllerState {
         }
     }
 
+    pub(super) fn flash_left_to_promise(&self) -> u64 {
+        self.most_always_bytes().saturating_sub(self.space.sums(&self.volumes).get(Sum::AlwaysOnFlashBytes))
+    }
+
     /// Checks that so many more bytes of volumes can be always on flash. A volume counts by its size, since it may be filled.
     pub(super) fn check_flash_for(&self, more_bytes: u64) -> Result<(), AdminError> {
-        let promised_bytes = self.space.sums(&self.volumes).get(Sum::AlwaysOnFlashBytes);
-        let most_bytes = self.most_always_bytes();
-        if promised_bytes.saturating_add(more_bytes) <= most_bytes {
+        let left_bytes = self.flash_left_to_promise();
+        if more_bytes <= left_bytes {
             return Ok(());
         }
         Err(refusal!(
             NoFlash,
             "the cell can keep {} more always on flash, and not {}: such volumes must fit after the loss of a node, and \
              leave half of the flash to the others",
-            Size(most_bytes.saturating_sub(promised_bytes)),
+            Size(left_bytes),
             Size(more_bytes)
         ))
     }

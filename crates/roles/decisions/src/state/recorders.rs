@@ -124,6 +124,9 @@ impl ControllerState {
         }
         let awaited = self.roll_of_store().filter(|_| !self.recording().is_validated());
         let absences = awaited.map(|roll| self.absences(&roll, self.excused_nodes())).unwrap_or_default();
+        if self.volumes.heads() == 0 && self.nodes.iter().all(|(_, node)| node.record.forgotten) {
+            self.nodes.recording.save_without_recorders(&self.cx);
+        }
         self.nodes.recording.advance(&self.cx, &absences);
         self.nodes.review_grace_period(&mut self.cx, &self.cell);
         self.change_roster();

@@ -18,6 +18,7 @@ use futures::lock::Mutex;
 use weir_commands::directory::{CheckClone, Room};
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{CloneSnapshot, volume_name_of};
+use weir_commands::spread::{Need, spread};
 use weir_commands::tenants::Allocation;
 use weir_commands::turns::{Turn, Turns};
 use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
@@ -29,7 +30,6 @@ use weir_wire::types::{Answer, NotActive, Outcome};
 use weir_wire::{AdminError, refusal};
 
 use crate::leader::reconciler::{NoRoom, Reconciler};
-use crate::spread::spread;
 use crate::volume_index::VolumeIndex;
 
 /// How long a call waits for cells. This is longer than a failover in a cell takes.
@@ -202,9 +202,11 @@ impl Leader {
             let mut rooms = rooms?;
             admission.as_ref().map_err(Clone::clone)?;
             for (cell, room) in &mut rooms {
-                room.promised_bytes = room.promised_bytes.saturating_add(volume_index.pending_bytes(*cell));
+                room.promise(volume_index.pending_bytes(*cell), volume_index.pending_flash_bytes(*cell));
             }
-            volume_index.create(call, &spread(rooms, call.names.len(), call.size_bytes));
+            let flash = call.flash.get().copied().unwrap_or_default();
+            let need = Need { size_bytes: call.size_bytes, stored_bytes: 0, flash };
+            volume_index.create(call, &spread(rooms, call.names.len(), need)?);
             Ok(())
         };
         let too_late =

@@ -7,12 +7,11 @@ use futures::future::join_all;
 use weir_commands::moves::{
     Candidate, GetManifest, ListMoves, MoveId, MoveReport, Moves, Stage, StartMove, Step, TakeStep,
 };
-use weir_core::CellId;
 use weir_core::compat::Gate;
+use weir_core::{CellId, VolumeId};
 use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
-use crate::spread::spread;
 use crate::volume_index::VolumeIndex;
 
 const BETWEEN_PASSES: Duration = Duration::from_millis(100);
@@ -22,6 +21,7 @@ const LISTED_WITHIN: Duration = Duration::from_secs(1);
 
 impl Leader {
     pub(super) async fn follow_moves(&self) {
+        let mut tried = BTreeMap::<VolumeId, BTreeSet<CellId>>::new();
         loop {
             self.changed.until(|| self.look(|index| index.cells_with_moves().next().is_some())).await;
             let cells = self.look(|index| index.cells_with_moves().collect());
@@ -34,9 +34,15 @@ impl Leader {
             let mut has_acted = steps.await.contains(&true);
             for (&cell, drain) in first.iter().filter_map(|(cell, it)| Some((cell, it.drain.as_ref()?))) {
                 for candidate in &drain.next {
-                    has_acted |= self.send_away(cell, candidate).await.is_ok();
+                    has_acted |= self
+                        .send_away(cell, candidate, tried.entry(candidate.volume).or_default())
+                        .await
+                        .is_ok();
                 }
             }
+            tried.retain(|it, _| {
+                first.get(&it.cell).is_none_or(|it| it.drain.as_ref().is_some_and(|it| it.volumes > 0))
+            });
             // Its next list says that it has nothing more to do.
             let is_idle =
                 |it: &Moves| it.under_way.is_empty() && it.drain.as_ref().is_none_or(|it| it.volumes == 0);
@@ -122,12 +128,20 @@ impl Leader {
         outcome?
     }
 
-    async fn send_away(&self, from: CellId, it: &Candidate) -> Result<MoveId, AdminError> {
+    /// A volume that is offered again has been refused by the cells that were `tried`, so each other gets its turn first.
+    async fn send_away(
+        &self,
+        from: CellId,
+        it: &Candidate,
+        tried: &mut BTreeSet<CellId>,
+    ) -> Result<MoveId, AdminError> {
         let mut rooms = self.cells_with_room(it.copies, None).await?;
-        rooms.retain(|(cell, room)| *cell != from && room.free_bytes >= it.stored_bytes);
-        let to = spread(rooms, 1, it.size_bytes)
-            .pop()
-            .ok_or_else(|| refusal!(NoSpace, "no other cell has room"))?;
+        rooms.retain(|(cell, _)| *cell != from);
+        let untried = rooms.iter().copied().filter(|(cell, _)| !tried.contains(cell)).collect();
+        let to = it.choose_cell(untried).or_else(|_| {
+            tried.clear();
+            it.choose_cell(rooms)
+        })?;
         self.read(|_: &VolumeIndex| ()).await?;
         let call = StartMove {
             gate: Gate::early(),
@@ -136,6 +150,6 @@ impl Leader {
             to,
             is_for_drain: true,
         };
-        self.reconciler(from).call(&self.host, &call, CELL_TIMEOUT).await?
+        self.reconciler(from).call(&self.host, &call, CELL_TIMEOUT).await?.inspect(|_| _ = tried.insert(to))
     }
 }

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::{join, try_join};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{LocalBoxFuture, Shared, join, join_all, try_join};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_commands::shipments::{Backup, Place, Setback};
 use weir_host::bucket::BucketError;
 use weir_wire::refusal;
@@ -30,6 +30,8 @@ const AUDITED_EVERY: u64 = 32;
 const PACKS_CHECKED_AT_ONCE: usize = 64;
 const TIDIED_WITHIN: Duration = Duration::from_secs(5);
 
+type Upload<'a> = Shared<LocalBoxFuture<'a, Result<()>>>;
+
 pub struct Writer<'a> {
     vault: &'a Vault,
     backup: &'a Backup,
@@ -43,7 +45,7 @@ pub struct Writer<'a> {
     /// An earlier try may have left packs that no table names.
     is_repeated: bool,
     /// The packs that this try has begun to store, and that no saved progress can name, by their sections.
-    unsaved: RefCell<BTreeMap<u64, String>>,
+    unsaved: RefCell<BTreeMap<u64, (String, Upload<'a>)>>,
 }
 
 /// The new layer has these blocks, and lies on so many of the inherited ones.
@@ -130,8 +132,13 @@ impl<'a> Writer<'a> {
 
     /// Takes back what the next try would store again, so that a backup which keeps failing does not fill its target.
     pub async fn abandon(self) {
-        let removal = self.vault.remove(self.unsaved.into_inner().into_values());
-        let _until_the_backup_ends = self.vault.host.timeout(TIDIED_WITHIN, removal).await;
+        // An upload that is only dropped may still arrive.
+        let take_back = async |(path, upload): (String, Upload)| {
+            let _stored_or_not = upload.await;
+            self.vault.remove([path]).await
+        };
+        let removals = join_all(self.unsaved.take().into_values().map(take_back));
+        let _until_the_backup_ends = self.vault.host.timeout(TIDIED_WITHIN, removals).await;
     }
 
     pub fn first_section(&self) -> u64 {
@@ -327,8 +334,9 @@ impl Sink for Writer<'_> {
             let (pack, index_bytes) =
                 host.offload_if_large(parcel.len() * BLOCK_BYTES, move || pack::build(&seal, &parcel)).await;
             layers.push(Layer { bytes: pack.len() as u32, index_bytes, ..layer });
-            self.unsaved.borrow_mut().insert(section, path.clone());
-            ask(bucket.put(path, pack)).await?;
+            let upload = ask(bucket.put(path.clone(), pack)).boxed_local().shared();
+            self.unsaved.borrow_mut().insert(section, (path, upload.clone()));
+            upload.await?;
         }
         match layers.is_empty() {
             true => self.table.borrow_mut().sections.remove(&section),

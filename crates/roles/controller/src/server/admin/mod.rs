@@ -204,6 +204,8 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             list_in_scope(dispatcher, to, |state, scope| state.list_schedules(&scope, call.from))
         }
         AdminCall::AddTarget(call, to) => answer(dispatcher, to, |state| state.add_target(call.target)),
+        AdminCall::GetPlaces(_, to) => query(dispatcher, to, |state| state.places()),
+        AdminCall::OfferPlaces(call, to) => answer(dispatcher, to, |state| state.take_places(call.places)),
         AdminCall::RemoveTarget(call, to) => answer(dispatcher, to, |state| state.remove_target(&call)),
         AdminCall::ListTargets(_, to) => list(dispatcher, to, |state| state.list_targets()),
         AdminCall::StartShipment(call, to) => dispatcher.answer(to, |leader| start_shipment(leader, call)),

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use weir_commands::shipments::{Backup, Finding, Question, Selection, ShipmentId, UNMARKED};
+use weir_commands::shipments::{Backup, Finding, Place, Question, Selection, ShipmentId, UNMARKED};
 use weir_commands::snapshots::volume_name_of;
 use weir_core::compat::Gate;
 use weir_host::Instant;
-use weir_wire::{AdminError, ErrorCode, Subject, Warning, warning};
+use weir_wire::{AdminError, ErrorCode, Subject, Warning, refusal, warning};
 
 use super::ControllerState;
 use crate::records::{DamageRecord, DamagedData, Key};
@@ -74,9 +74,27 @@ impl ControllerState {
             (!is_marked || volume_name_of(&job.name) == volume_name_of(&name))
                 && job.cut.as_ref().is_some_and(|it| it.backup.place.family == place.family)
         });
+        if !is_marked {
+            self.end_backups_that_build_on(&target, place);
+        }
         let known_unix_seconds = self.shipping.unix_seconds;
         let data = DamagedData { place, taken_unix_seconds: unix_seconds, known_unix_seconds, is_marked };
         self.record_damage(target, name, Some(data));
+    }
+
+    /// Nothing in the bucket tells their movers of the damage, and each would become a base.
+    fn end_backups_that_build_on(&mut self, target: &str, damaged: Place) {
+        let running = self.shipping.records.iter().filter(|(_, it)| it.end.is_none() && it.target == target);
+        let heirs = running.filter(|(_, it)| {
+            let base = it.backup_job().and_then(|job| job.base.as_ref());
+            base.is_some_and(|it| it.backup.place.family == damaged.family)
+        });
+        for id in Vec::from_iter(heirs.map(|(&id, _)| id)) {
+            self.end_shipment(
+                id,
+                Err(refusal!(Failed, "it builds on data that may be damaged: make another")),
+            );
+        }
     }
 
     pub(super) fn note_damaged_entries(&mut self, target: &str, names: &[String]) {

@@ -20,6 +20,7 @@ mod mirrors;
 mod moves;
 mod pace;
 mod pins;
+mod places;
 mod remotes;
 mod reports;
 mod restores;
@@ -55,6 +56,8 @@ const SAVE_CLOCK_WITHIN: Duration = Duration::from_secs(10);
 pub struct Shipping {
     remotes: BTreeMap<String, (Shelf, Remote)>,
     targets: BTreeMap<String, (Shelf, Target)>,
+    removed_remotes: places::Removals,
+    removed_targets: places::Removals,
     unidentified: targets::Unidentified,
     damage: damage::Findings,
     census: kept::Census,

@@ -37,6 +37,7 @@ impl ControllerState {
                 "remote '{name}' is in use (mirrors: {count}): see `weir mirror list`"
             ));
         }
+        self.shipping.removed_remotes.note(name);
         if let Some((shelf, _)) = self.shipping.remotes.remove(name) {
             self.clear_shelf(Key::Remote, shelf);
         }

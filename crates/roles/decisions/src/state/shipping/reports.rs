@@ -38,13 +38,12 @@ impl ControllerState {
         all.map(|(_, it)| TargetReport { name: it.name.clone(), url: it.address.to_string() }).collect()
     }
 
+    /// A release is shown to whoever asks for it alone, as a command that deletes a pin does.
     pub fn list_shipments(&self, ListShipments { from, most, .. }: ListShipments) -> Vec<ShipmentReport> {
-        let known = self
-            .shipping
-            .records
-            .range(from..)
-            .map(|(&id, _)| id)
-            .filter(|&id| self.is_remembered(id) && !self.is_quiet_release(id));
+        let known =
+            self.shipping.records.range(from..).map(|(&id, _)| id).filter(|&id| {
+                self.is_remembered(id) && (id == from && most == 1 || !self.is_quiet_release(id))
+            });
         known.take(PER_PAGE.min(most as usize)).map(|id| self.report_on_shipment(id)).collect()
     }
 

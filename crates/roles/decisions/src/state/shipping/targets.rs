@@ -43,6 +43,15 @@ impl ControllerState {
     }
 
     pub fn add_target(&mut self, target: Target) -> Result<(), AdminError> {
+        self.add_target_known_as(Added::default(), target)
+    }
+
+    /// A new target gets that `identity`, which its bucket must have already.
+    pub(super) fn add_target_known_as(
+        &mut self,
+        identity: Added<12, u64>,
+        target: Target,
+    ) -> Result<(), AdminError> {
         let (gate, name) = (self.gate_of_shipping()?, target.name.clone());
         target.check()?;
         self.shipping.unidentified.0.remove(&name);
@@ -54,7 +63,7 @@ impl ControllerState {
                 Err(refusal!(LimitReached, "there are {MAX_TARGETS} targets already"))
             }
             old => {
-                let identity = old.map(|it| it.identity).unwrap_or_default();
+                let identity = old.map_or(identity, |it| it.identity);
                 self.store_target(gate, Target { identity, ..target })
             }
         }
@@ -84,6 +93,7 @@ impl ControllerState {
         }
         if is_trial.get().is_none() {
             self.give_up_bases(name, |_| true);
+            self.shipping.removed_targets.note(name);
             if let Some((shelf, _)) = self.shipping.targets.remove(name) {
                 self.clear_shelf(Key::Target, shelf);
             }

@@ -246,6 +246,26 @@ fn status_warns_for_as_long_as_another_cell_may_build_on_damage_without_a_mark()
 }
 
 #[test]
+fn a_backup_that_waits_at_a_full_bucket_does_not_pass_on_damage_that_could_not_be_marked() {
+    let (site, disk) = with_disk(1);
+    let (cluster, name) = (&site.cluster, back_up(&site, &disk).name);
+    rot(&site, "/0-");
+    write(&site, &disk, 33 * MIB, MIB);
+    let room_bytes = Some(cluster.bucket.used_bytes() + MIB / 2);
+    cluster.bucket.set_faults(BucketFaults { room_bytes, ..Default::default() });
+    let waiting = super::start_backup(&site, "disk");
+    cluster.world.run_for(5 * SECOND);
+    cluster.bucket.set_faults(BucketFaults { room_bytes: Some(0), ..Default::default() });
+    assert_eq!(verify(&site, &name), Err(ErrorCode::BackupDamaged));
+    cluster.bucket.set_faults(BucketFaults::default());
+    cluster.wait_until("its end", || super::look_at(&site, &waiting).state.has_ended());
+    site.check(&back_up(&site, &disk));
+    for later in site.listed().iter().filter(|it| **it != name) {
+        assert_eq!(verify(&site, later), Ok(()));
+    }
+}
+
+#[test]
 fn damage_is_marked_once_the_bucket_takes_writes_again_and_another_cell_then_does_not_inherit_it() {
     let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
     let (Site { cluster, client }, disk) = (&site, site.create_in(Some(CellId(0)), "disk", 40 * MIB, false));

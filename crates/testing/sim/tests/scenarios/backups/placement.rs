@@ -2,6 +2,7 @@
 
 use weir_admin::Client;
 use weir_commands::admin::GetStatus;
+use weir_commands::shipments::{ListTargets, RemoveTarget};
 use weir_core::CellId;
 use weir_sim::Machine::{Controller, Directory, Mover};
 use weir_sim::backups::{Disk, Site};
@@ -55,7 +56,6 @@ fn restores_and_backs_up(site: &Site, backup: &str) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the added cell lacks the target")]
 fn an_added_cell_gets_the_cluster_s_targets() {
     let (site, backup) = with_added_cell();
     site.cluster.restart(Mover(0));
@@ -63,7 +63,6 @@ fn an_added_cell_gets_the_cluster_s_targets() {
 }
 
 #[test]
-#[should_panic(expected = "the added cell has no mover")]
 fn an_added_cell_gets_the_movers_that_are_running() {
     let (site, backup) = with_added_cell();
     add_target(&site);
@@ -71,7 +70,16 @@ fn an_added_cell_gets_the_movers_that_are_running() {
 }
 
 #[test]
-#[should_panic(expected = "new data is sent to the drained cell")]
+fn a_target_that_has_been_removed_does_not_come_back_from_another_cell() {
+    let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
+    let (gate, is_trial) = (weir_core::compat::Gate::early(), Default::default());
+    site.cluster.ask_cell(0, &RemoveTarget { gate, name: Site::TARGET.into(), is_trial }).unwrap();
+    site.cluster.restart(Mover(0));
+    site.cluster.world.run_for(30 * SECOND);
+    assert_eq!([0, 1].map(|cell| site.cluster.ask_cell(cell, &ListTargets { gate }).len()), [0, 1]);
+}
+
+#[test]
 fn restores_and_imports_pass_a_drained_cell_by() {
     let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
     let (Site { cluster, client }, disk) = (&site, site.create_in(Some(CellId(0)), "disk", 4 * MIB, false));

@@ -9,7 +9,6 @@ use weir_wire::ErrorCode;
 use crate::copies;
 
 #[test]
-#[should_panic(expected = "a volume that no cell takes has been recorded")]
 fn a_volume_for_which_no_cell_has_enough_flash_is_refused_and_leaves_its_name_free() {
     let Site { cluster, client } =
         &Site::without_target(Cluster::new(0, Shape { cells: 2, ..Shape::roomy(8) }));

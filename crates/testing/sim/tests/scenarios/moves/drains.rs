@@ -44,7 +44,6 @@ fn try_create(Site { cluster, client }: &Site, create: Create) -> Result<(), Err
 }
 
 #[test]
-#[should_panic(expected = "the drain tries only the cell that refuses")]
 fn a_drain_tries_another_cell_if_the_emptiest_refuses_a_volume() {
     let (site, third) = (three_cells(), CellId(2));
     let create_fast = |name: &str, cell| {
@@ -64,7 +63,6 @@ fn a_drain_tries_another_cell_if_the_emptiest_refuses_a_volume() {
 }
 
 #[test]
-#[should_panic(expected = "a retired cell stops commands for the others")]
 fn tenants_go_on_once_a_drained_cell_s_nodes_have_been_retired() {
     let site = three_cells();
     let Site { cluster, client } = &site;
@@ -99,10 +97,14 @@ fn tenants_go_on_once_a_drained_cell_s_nodes_have_been_retired() {
             .map(|why| why.code),
     ];
     assert!(failures == [None; 3], "a retired cell stops commands for the others: {failures:?}");
+    cluster.restart(weir_sim::Machine::Controller(0));
+    cluster.restart(weir_sim::Machine::Directory(0));
+    cluster.world.run_for(20 * SECOND);
+    try_create(&site, of_tenant("later")).unwrap();
+    assert!(cluster.wait("a list", client.list_volumes()).unwrap().left_out.is_none());
 }
 
 #[test]
-#[should_panic(expected = "status calls a drained cell unusable")]
 fn a_planned_drain_raises_no_alarm() {
     let site = two_cells();
     let Site { cluster, client } = &site;
@@ -130,7 +132,6 @@ fn a_planned_drain_raises_no_alarm() {
 }
 
 #[test]
-#[should_panic(expected = "status offers the room of a drained cell")]
 fn a_drained_cell_does_not_count_as_free_space() {
     let site = two_cells();
     let Site { cluster, client } = &site;

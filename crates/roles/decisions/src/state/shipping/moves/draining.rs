@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use weir_commands::moves::{Candidate, Drain, DrainCell, MovesReport, Stage};
 use weir_commands::volumes::ClosedFor;
+use weir_core::compat::Added;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;
@@ -57,6 +58,7 @@ impl ControllerState {
             size_bytes: record.info.size_bytes,
             stored_bytes: kept.sum::<u64>().max(self.bytes_in(record)),
             copies: record.info.policy.copies(),
+            flash: Added::if_switched_on(self.cluster_version(), record.info.flash_class()),
         }
     }
 

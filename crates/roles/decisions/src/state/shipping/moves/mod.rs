@@ -58,7 +58,7 @@ impl Moving {
 }
 
 impl ControllerState {
-    fn gate_of_moves(&self) -> Result<Gate<11>, AdminError> {
+    pub(super) fn gate_of_moves(&self) -> Result<Gate<11>, AdminError> {
         let gate = self.gate_of_shipping()?;
         let alone = || refusal!(NoSuchCell, "this cluster has only one cell");
         self.cx.config.has_directory.then_some(gate).ok_or_else(alone)
