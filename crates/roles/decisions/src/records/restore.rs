@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use weir_commands::directory::Unsettled;
 use weir_commands::moves::Stage;
 use weir_commands::volumes::ClosedFor;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, ExtentId, ExtentNumber, PieceId, TermNonce};
 use weir_metastore::Backup;
 
@@ -21,6 +21,8 @@ use super::{
 
 pub const SKIPPED_PIECES: u64 = 1 << 52;
 const SKIPPED_VOLUMES: u64 = 1 << 24;
+/// A restore skips up to this many more, if the cell's version has room for that. So the volumes' numbers last as long as the pieces'.
+const SPREAD_OF_VOLUMES: u64 = SKIPPED_PIECES;
 /// Sessions, epochs, revisions and extent numbers jump by this much. By that gap a gateway knows the backup's extents.
 const SKIPPED: u64 = ExtentNumber::SKIPPED_BY_RESTORE;
 
@@ -68,7 +70,9 @@ pub fn restore(
 
     let issued = records.issued.values().fold(cell.piece_floor, |highest, &end| highest.max(end));
     cell.piece_floor = PieceId(skip(Key::Cell, issued.0, SKIPPED_PIECES)?);
-    let skipped_volumes = SKIPPED_VOLUMES + random % SKIPPED_VOLUMES;
+    let spread =
+        if Gate::<12>::open(cell.cluster_version).is_ok() { SPREAD_OF_VOLUMES } else { SKIPPED_VOLUMES };
+    let skipped_volumes = SKIPPED_VOLUMES + random % spread;
     cell.next_volume = cell.next_volume_after(skipped_volumes).ok_or(RecordError::Exhausted(Key::Cell))?;
     cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
     if let Some(next) = cell.next_cold_number.get_mut() {

@@ -320,6 +320,25 @@ fn two_restores_of_one_backup_give_new_volumes_different_anchors() {
 }
 
 #[test]
+fn no_two_of_very_many_restores_of_one_backup_number_their_volumes_alike() {
+    let mut rig = Rig::new(&[64; 4]);
+    rig.create("v", copies(2)).unwrap();
+    let (metadata_version, term) = (rig.cell.cx.metadata_version, rig.cell.cx.term);
+    let mut firsts = Vec::from_iter((0..2000).map(|_| {
+        let mut backup =
+            weir_metastore::Backup { metadata_version, term, records: rig.store.records.clone() };
+        crate::records::restore(&mut backup, rand::Rng::random(&mut rig.cell.cx.rng)).unwrap();
+        let cell = &backup.records[crate::records::Key::Cell.to_string().as_bytes()];
+        weir_core::compat::decode::<crate::records::CellRecord>(cell).unwrap().next_volume
+    }));
+    firsts.sort_unstable();
+    assert!(
+        firsts.windows(2).all(|pair| pair[1] - pair[0] > 1000),
+        "a thousand new volumes each would overlap"
+    );
+}
+
+#[test]
 fn a_restore_reuses_no_identifier_and_leaves_later_pieces_alone() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
