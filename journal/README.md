@@ -452,6 +452,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Overwrites stopped while the machine with most nodes was away](bugs/most-nodes-on-one-machine.md)
 - [A move built on a damaged template, and deleted the sound original](bugs/move-built-on-lost-blocks.md)
 - [A move deleted a schedule's oldest snapshot early](bugs/move-made-schedules-due.md)
+- [A move gave up its original for a copy on nodes that had just died](bugs/move-trusted-nodes-that-had-just-died.md)
 - [The move of a clone aborted the leader every 16 minutes](bugs/moved-clone-aborted-the-leader.md)
 - [A moved clone had too few copies](bugs/moved-clone-had-too-few-copies.md)
 - [A deletion took what had moved for gone](bugs/moved-taken-for-deleted.md)

@@ -68,7 +68,7 @@ impl Membership {
             node.answering_since = cx.now;
         }
         (node.heard, node.has_called_since_word) = (true, true);
-        node.last_heard = cx.now;
+        (node.last_heard, node.last_heartbeat_at) = (cx.now, Some(cx.now));
         node.load = beat.load;
         add_reported(counters, &mut node.counters, beat.counters);
         let had_trouble = std::mem::replace(&mut node.trouble, beat.trouble.clone()).is_some();

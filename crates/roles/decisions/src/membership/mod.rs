@@ -81,6 +81,8 @@ pub struct Node {
     /// Whether it has sent back a metadata version of this term.
     pub has_acknowledged_term: bool,
     last_heard: Instant,
+    /// When its last heartbeat was accepted. Unlike `last_heard`, this makes no allowance for a pause or a failover.
+    pub last_heartbeat_at: Option<Instant>,
     /// When it last restarted, or ended a silence.
     answering_since: Instant,
     calls: calls::Calls,
@@ -364,6 +366,7 @@ impl Membership {
             has_rejoined_drained: false,
             has_acknowledged_term: false,
             last_heard: cx.now,
+            last_heartbeat_at: None,
             answering_since: cx.now,
             calls: calls::Calls::new(cx.now),
             isolation: isolation::Isolation::new(cx.now, self.all.len()),

@@ -103,6 +103,27 @@ fn a_copy_that_loses_blocks_before_the_departure_is_given_up_and_the_volume_stay
 }
 
 #[test]
+fn a_volume_stays_if_its_copy_s_nodes_are_destroyed_too_shortly_before_the_departure_to_be_missed() {
+    let (site, second) = with_template_in_both_cells(Shape::roomy(14));
+    let audit = site.take_snapshot(&second, "audit");
+    let (host, gateway) = (site.client.host(), Gateway(0).nbd_address());
+    let started = start(&site, "second");
+    let reader =
+        site.cluster.wait("a reader", weir_nbd::Client::connect(host, &gateway, &audit.name)).unwrap();
+    site.cluster.wait_until("a whole copy", || {
+        matches!(site.moves_in(1)[..], [weir_commands::moves::Stage::Whole(_)])
+    });
+    let nodes = nodes_under(&site, SECOND_CELL, "first");
+    nodes.iter().for_each(|&it| site.cluster.process(Node(it)).lose_power());
+    drop(reader);
+    site.cluster.world.run_for(5 * SECOND);
+    site.cluster.lose(&nodes);
+    let end = site.cluster.wait("the end", site.client.await_move(&started, &|_, _| ()));
+    assert_eq!(end.map(drop).map_err(|why| why.code), Err(ErrorCode::Failed));
+    [&second, &audit].into_iter().for_each(|it| site.check_holds(it));
+}
+
+#[test]
 fn what_an_unfinished_clone_has_left_stays_while_a_move_holds_it() {
     let site = two_cells();
     let (client, golden) = (&site.client, written(&site, "golden"));

@@ -16,6 +16,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::templates::Start;
 use super::{ControllerState, MAX_MOVES};
+use crate::membership::Node;
 use crate::ownership::Action;
 use crate::records::{Closed, Contents, Manifest, MoveRecord};
 use crate::state::shipping::copies::CopyOrder;
@@ -183,7 +184,7 @@ impl ControllerState {
         self.check_can_arrive(record).map(drop)
     }
 
-    /// Returns the volume's head, and the copy that it is to hold. A node that has failed since the departure does not hold it up.
+    /// Returns the volume's head, and the copy that it is to hold. A copy that is only degraded does not hold it up.
     fn check_can_arrive(&self, record: &MoveRecord) -> Result<(VolumeId, VolumeId), AdminError> {
         let (manifest, head) = (record.manifest()?, self.present_head(record.volume)?);
         self.check_has_place_for(manifest)?;
@@ -193,9 +194,20 @@ impl ControllerState {
         Ok((head, *last.ok_or_else(|| refusal!(Failed, "the copy lacks a snapshot"))?))
     }
 
+    /// A node that died before the departure may still count as up, and its pieces as whole.
+    fn check_nodes_have_been_heard_since_departure(&mut self, id: MoveId) -> Result<(), AdminError> {
+        let departed_by = *self.shipping.moves.departed_by.entry(id).or_insert(self.cx.now);
+        let is_unheard = |node: &Node| node.is_up() && node.last_heartbeat_at <= Some(departed_by);
+        match self.nodes.iter().any(|(_, node)| is_unheard(node)) || self.repairs.has_rechecks_left() {
+            true => Err(refusal!(Busy, "the nodes have yet to show that the copy is still there")),
+            false => Ok(()),
+        }
+    }
+
     /// This is the one step in which the volume changes its cell.
     pub(super) fn arrive(&mut self, id: MoveId, handover: &[u8]) -> Result<(), AdminError> {
         let (record, handover) = (self.shipping.moves.records[&id].clone(), self.read_handover(handover)?);
+        self.check_nodes_have_been_heard_since_departure(id)?;
         let ready = self.check_can_arrive(&record);
         let (head, last) =
             match ready.and_then(|(head, last)| Ok((self.reset_closed(head, Some(last))?, last))) {

@@ -34,6 +34,8 @@ pub(super) struct Moving {
     cuts: BTreeMap<MoveId, CreateSnapshots>,
     /// What each arrival that has no shipment is waiting for.
     waits: BTreeMap<MoveId, AdminError>,
+    /// When this term first heard that each arrival's volume has departed.
+    departed_by: BTreeMap<MoveId, Instant>,
     ended: VecDeque<(MoveId, Result<(), AdminError>)>,
     /// When and why each volume's last move has failed.
     failures: BTreeMap<VolumeId, (Instant, String)>,
@@ -90,6 +92,7 @@ impl ControllerState {
         self.shipping.moves.records.remove(&id);
         self.shipping.moves.cuts.remove(&id);
         self.shipping.moves.waits.remove(&id);
+        self.shipping.moves.departed_by.remove(&id);
         self.cx.delete(Key::Move(id));
     }
 
