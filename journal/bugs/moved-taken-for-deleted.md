@@ -21,9 +21,8 @@ A volume keeps all its former identifiers, and is refused its 4,097th move. A pu
 | Former identifiers in each snapshot too | Every repeated deletion would still need every cell |
 | A record in the directory | Its store may be empty or old |
 | Refusing every identifier that has left | A deletion could not be repeated after the moved volume had really gone |
-| Purging the old copies first | A purge that is then refused would have changed something |
+| Purging the old copies before the deletion | A deletion that is then refused would have changed something |
 
 **The cost.** Each move leaves one small record in the old cell for good. A deletion that finds nothing goes through those records.
-A command that dies between the two purges leaves the old copy, which is listed among the deleted volumes and expires like them.
 
-**The tests** are the last three of [`moves/contents.rs`](../../crates/testing/sim/tests/scenarios/moves/contents.rs).
+**The tests** are in [`moves/contents.rs`](../../crates/testing/sim/tests/scenarios/moves/contents.rs).

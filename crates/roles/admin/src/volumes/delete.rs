@@ -216,24 +216,17 @@ impl Client {
 
 impl Deletion<'_> {
     pub async fn carry_out(mut self) -> Result<Deleted> {
-        if !self.names.is_empty() {
-            self.delete_remaining().await?;
+        let has_deleted = !self.names.is_empty() && self.delete_remaining().await?;
+        if !has_deleted && self.request.volumes.iter().any(|it| it.revisions != Revisions::default()) {
+            self.check_none_is_left_to_purge().await?;
         }
-        match self.request.volumes.iter().all(|it| it.revisions == Revisions::default()) {
-            true => self
-                .client
-                .purge_by_id(self.to_purge.iter().map(|id| id.now).collect())
-                .await
-                .map_err(AdminError::in_part)?,
-            false => self.check_none_is_left_to_purge().await?,
-        }
-        self.client.purge_old_copies(&self.former_ids).await?;
+        let to_purge = self.to_purge.iter().map(|id| id.now).collect();
+        self.client.purge_with_old_copies(to_purge, &self.former_ids).await.map_err(AdminError::in_part)?;
         let kept_for = if self.request.purge { None } else { self.kept_for().await };
         Ok(Deleted { deleted: names_of(&self.request.volumes), kept_for_seconds: kept_for.unwrap_or(0) })
     }
 
-    /// A deletion that has revisions purges in the step that deletes. So a volume that is kept has been deleted by another
-    /// request, and that has raised them.
+    /// A deletion that has revisions purges only what it knows to have deleted. Another request would have raised them.
     async fn check_none_is_left_to_purge(&self) -> Result<()> {
         let Some(volume) = self.to_purge.first() else { return Ok(()) };
         let kept = self.client.cell_numbered(volume.now.cell).await?.deleted_in_cell().await?;
@@ -247,17 +240,20 @@ impl Deletion<'_> {
         })
     }
 
-    async fn delete_remaining(&mut self) -> Result<()> {
+    /// Returns false if the volumes have only been found to be gone.
+    async fn delete_remaining(&mut self) -> Result<bool> {
         if self.request.purge {
             self.client.outlive_namesakes(&self.names).await;
         }
         self.sighting.check_unchanged().await?;
         let (names, seen) = (self.names.clone(), self.sighting.seen.clone());
         let (&Delete { force, purge, .. }, with_snapshots) = (&self.request, self.with_snapshots);
+        // A volume that has moved is kept until its old copies are gone.
+        let purges_at_once = purge && self.former_ids.is_empty();
         let (call, revisions) = (DeleteVolumes { names, force, seen }, self.request.volumes[0].revisions);
-        let is_plain = !purge && !with_snapshots && revisions == Revisions::default();
+        let is_plain = !purges_at_once && !with_snapshots && revisions == Revisions::default();
         let outcome = match if is_plain { None } else { self.sighting.in_one_cell(&self.names)? } {
-            None if purge => {
+            None if purges_at_once => {
                 match self.client.order(&DeleteAndPurge { gate: Gate::early(), deletion: call.clone() }).await
                 {
                     Err(why) if why.code == ErrorCode::NeedsUpgrade => self.client.order(&call).await,
@@ -267,7 +263,7 @@ impl Deletion<'_> {
             None => self.client.order(&call).await,
             Some((cell, seen)) => {
                 let plain = DeleteVolumes { seen, ..call.clone() }.into();
-                let removal = RemoveVolumes { with_snapshots, purge, revisions, ..plain };
+                let removal = RemoveVolumes { with_snapshots, purge: purges_at_once, revisions, ..plain };
                 let has_directory = !std::ptr::eq(cell, self.client);
                 let outcome = match has_directory {
                     true => {
@@ -278,7 +274,7 @@ impl Deletion<'_> {
                 };
                 if outcome.is_ok() {
                     let purged = BTreeSet::from_iter(self.sighting.ids()?.into_iter().map(|id| id.now));
-                    self.to_purge.retain(|id| !purged.contains(&id.now));
+                    self.to_purge.retain(|id| !(purges_at_once && purged.contains(&id.now)));
                     if has_directory {
                         // This has the directory free the names now. Otherwise it does when it next hears from the cell.
                         if self.client.order(&DeleteVolumes { force: false, ..call }).await.is_err() {
@@ -298,9 +294,9 @@ impl Deletion<'_> {
             for (name, id) in self.names.iter().zip(ids) {
                 self.client.check_has_not_moved(name, id.lasting, purge).await?;
             }
-            return Ok(());
+            return Ok(false);
         }
-        outcome
+        outcome.map(|()| true)
     }
 
     /// Returns for how many seconds the volumes are all kept, if they are known to be.

@@ -6,7 +6,7 @@ use serde::Serialize;
 use weir_commands::moves::suffix_of_old_copy;
 use weir_commands::names::{DeletedVolume, PurgeVolumes, UndeleteVolume};
 use weir_core::{CellId, VolumeId};
-use weir_wire::refusal;
+use weir_wire::{AdminError, refusal};
 
 use crate::client::those_up;
 use crate::phrase::some_of;
@@ -126,16 +126,29 @@ impl Client {
 
     /// Frees the space of volumes that [`Self::list_deleted`] has listed. Those that have gone since are skipped.
     pub async fn purge_volumes(&self, volumes: &[Kept]) -> Result<Purged> {
-        self.purge_by_id(volumes.iter().map(|volume| volume.id).collect()).await?;
-        self.purge_old_copies(&Vec::from_iter(volumes.iter().flat_map(|it| &it.former_ids).copied())).await?;
+        let former_ids = Vec::from_iter(volumes.iter().flat_map(|it| &it.former_ids).copied());
+        self.purge_with_old_copies(volumes.iter().map(|volume| volume.id).collect(), &former_ids).await?;
         Ok(Purged {
             purged: volumes.iter().map(|volume| volume.name.clone()).collect(),
             raw_bytes: volumes.iter().map(|volume| volume.raw_bytes).sum(),
         })
     }
 
-    /// Purges what a volume that has just been purged had left in other cells, when it moved away under these identifiers.
-    pub(super) async fn purge_old_copies(&self, former_ids: &[VolumeId]) -> Result<()> {
+    /// The old copies go first. Only the volumes say where those are, so a command that is interrupted could not be repeated otherwise.
+    /// A cell that does not answer holds up no more than its own part.
+    pub(super) async fn purge_with_old_copies(
+        &self,
+        volumes: Vec<VolumeId>,
+        former_ids: &[VolumeId],
+    ) -> Result<()> {
+        let outcome = self.purge_old_copies(former_ids).await;
+        let in_part = |why: AdminError| if former_ids.is_empty() { why } else { why.in_part() };
+        self.purge_by_id(volumes).await.map_err(in_part).and(outcome)
+    }
+
+    /// Purges what deleted volumes have left in other cells, when they moved away under these identifiers.
+    async fn purge_old_copies(&self, former_ids: &[VolumeId]) -> Result<()> {
+        let mut outcome = Ok(());
         for number in BTreeSet::from_iter(former_ids.iter().map(|id| id.cell)) {
             let purge = async {
                 let mut kept = self.cell_numbered(number).await?.deleted_in_cell().await?;
@@ -148,12 +161,12 @@ impl Client {
             let left = format!(
                 "the volume is purged, but cell {number} may keep its copy from before a move: see `weir volume list --deleted`"
             );
-            purge.await.map_err(|why| why.context(left).in_part())?;
+            outcome = outcome.and(purge.await.map_err(|why| why.context(left).in_part()));
         }
-        Ok(())
+        outcome
     }
 
-    pub(super) async fn purge_by_id(&self, mut volumes: Vec<VolumeId>) -> Result<()> {
+    async fn purge_by_id(&self, mut volumes: Vec<VolumeId>) -> Result<()> {
         volumes.sort_unstable();
         for (nth, volumes) in volumes.chunk_by(|one, other| one.cell == other.cell).enumerate() {
             let cell = self.cell_numbered(volumes[0].cell).await?;

@@ -339,6 +339,38 @@ fn a_purge_takes_the_old_copies_of_a_volume_however_often_it_has_moved() {
 }
 
 #[test]
+fn a_purge_that_dies_at_any_moment_leaves_no_old_copy_without_its_volume() {
+    let site = keeping_deleted();
+    let Site { cluster, client } = &site;
+    for is_deleted_first in [false, true] {
+        for moment in 0.. {
+            let name = format!("v-{is_deleted_first}-{moment}");
+            site.create_in(Some(FIRST), &name, MIB, false);
+            move_wholly(&site, &name, SECOND_CELL);
+            let volume = describe(&site, &name).named();
+            let delete = |purge| client.ensure_deleted(&volume, true, true, purge);
+            if is_deleted_first {
+                cluster.wait("a deletion", delete(false)).unwrap();
+            }
+            // The old cell answers the command's first look, and then no more.
+            let mut purge = Box::pin(delete(true));
+            let mut outcome = cluster.world.try_block_on(crate::SECOND / 2000 * moment * moment, &mut purge);
+            cluster.process(weir_sim::Machine::Controller(0)).pause();
+            let has_ended = outcome.is_some();
+            outcome = outcome.or_else(|| cluster.world.try_block_on(crate::SECOND / 2, &mut purge));
+            drop(purge);
+            cluster.heal();
+            cluster.world.run_for(5 * crate::SECOND);
+            cluster.wait("the repeat", delete(true)).unwrap();
+            assert!(kept(&site).is_empty(), "{name}, after {outcome:?}: {:?}", kept(&site));
+            if has_ended {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
 fn a_repeated_deletion_needs_another_cell_only_if_its_volume_has_moved() {
     let site = two_cells();
     let Site { cluster, client } = &site;
