@@ -219,6 +219,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 - [A test forged new pieces when it meant to undo a forgery](bugs/a-test-forged-what-it-meant-to-mend.md)
 - [A repeated abort took the running guest's disk](bugs/abort-beside-a-lingering-source.md)
+- [An abort took the disk of a guest that had migrated](bugs/abort-took-the-disk-of-a-migrated-guest.md)
 - [The API called absent hosts unattached](bugs/absent-hosts-had-no-attachment.md)
 - [An added cell had no mover and no target](bugs/added-cell-has-no-mover.md)
 - [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)

@@ -82,19 +82,38 @@ fn a_migration_that_is_aborted_leaves_the_source_writing() {
 
     let refusal = refuse(&mut cluster.command("volume detach disk --abort-migration"));
     assert!(refusal.contains("the guest may be running there"), "{refusal}");
+    target.say_goodbye();
     cluster.run(&format!("volume detach disk --abort-migration --attachment {}", target.export));
     assert!(!target.write() && !target.writes_on_a_new_connection(&cluster));
     assert!(source.write());
 }
 
 #[test]
-fn a_migration_whose_target_is_between_connections_is_aborted_only_if_it_is_named() {
+fn no_abort_takes_the_disk_of_a_guest_at_the_target_although_its_source_lingers() {
+    for is_connected in [true, false] {
+        let (cluster, _source) = with_a_vm();
+        let target = Vm::start(&cluster, "disk", "g1", "--migrate");
+        if !is_connected {
+            target.hang_up(&cluster, 1);
+        }
+        let abort = format!("volume detach disk --abort-migration --attachment {}", target.export);
+        let refusal = refuse(&mut cluster.command(&abort));
+        assert!(refusal.contains("the guest may be running there"), "{refusal}");
+        assert!(target.writes_on_a_new_connection(&cluster));
+    }
+}
+
+#[test]
+fn a_migration_whose_target_has_been_killed_ends_as_the_refusals_of_its_abort_advise() {
     let (cluster, mut source) = with_a_vm();
     let target = Vm::start(&cluster, "disk", "g1", "--migrate");
     target.hang_up(&cluster, 1);
-    let refusal = refuse(&mut cluster.command("volume detach disk --abort-migration"));
-    let advised = refusal.split('`').nth(1).and_then(|line| line.strip_prefix("weir ")).unwrap();
-    assert_eq!(cluster.json(advised)["detached_from"], json!(["g1"]));
+    let advice_after = |line: &str| {
+        let refusal = refuse(&mut cluster.command(line));
+        refusal.split('`').nth(1).and_then(|line| line.strip_prefix("weir ")).unwrap().to_owned()
+    };
+    let advised = advice_after(&advice_after("volume detach disk --abort-migration"));
+    assert_eq!(cluster.json(&advised)["detached_from"], json!(["g1"]));
     assert!(!target.writes_on_a_new_connection(&cluster));
     assert!(source.write());
 }
@@ -102,7 +121,8 @@ fn a_migration_whose_target_is_between_connections_is_aborted_only_if_it_is_name
 #[test]
 fn no_abort_ends_the_attachment_of_a_guest_that_has_not_written_since_it_migrated() {
     let (cluster, vm) = after_a_quiet_migration();
-    let failed = Vm::start(&cluster, "disk", "g0", "--migrate");
+    let mut failed = Vm::start(&cluster, "disk", "g0", "--migrate");
+    failed.say_goodbye();
     let abort = format!("volume detach disk --abort-migration --attachment {}", failed.export);
     assert_eq!(cluster.json(&abort)["detached_from"], json!(["g0"]));
 
@@ -124,7 +144,8 @@ fn no_abort_ends_the_attachment_of_a_guest_that_has_not_written_since_it_migrate
 #[test]
 fn a_migration_that_is_named_ends_alone() {
     let (cluster, source) = with_a_vm();
-    let [first, second, third] = [(); 3].map(|()| Vm::start(&cluster, "disk", "g1", "--migrate"));
+    let [first, mut second, third] = [(); 3].map(|()| Vm::start(&cluster, "disk", "g1", "--migrate"));
+    second.say_goodbye();
     cluster.run(&format!("volume detach disk --abort-migration --attachment {}", second.export));
     assert!(!second.writes_on_a_new_connection(&cluster));
     drop((source, second));

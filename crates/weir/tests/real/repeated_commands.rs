@@ -64,7 +64,9 @@ fn a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached
     let aborting = thread::spawn(move || weir.args(line.split(' ')).output().unwrap());
 
     // The target writes while the first answer that lists its attachment is on its way.
-    let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(controller).unwrap());
+    let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(&controller).unwrap());
+    // The abort itself comes over a connection of its own.
+    thread::spawn(move || relay(&listener, &controller, || false));
     let (listed, mut has_written) = (&weir_core::compat::encode(&attachment)[1..], false);
     thread::scope(|scope| {
         scope.spawn(|| io::copy(&mut &near, &mut &far).and(far.shutdown(Shutdown::Both)));

@@ -197,7 +197,10 @@ impl Client {
         };
         let detached_from = how.ends(&volume.attachments).iter().map(|it| it.gateway.clone()).collect();
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
-        end(cell, &volume, how, if_unused).await?;
+        match ending {
+            Ending::AbortMigration(named) => migration::abort(cell, &volume, how, named).await?,
+            _ => end(cell, &volume, how, if_unused).await?,
+        }
         Ok(Detached { name: volume.info.name, detached_from })
     }
 }

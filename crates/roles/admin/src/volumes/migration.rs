@@ -3,10 +3,11 @@
 //! The change that is then sent names its attachment, so that a repeat of it can end no other.
 
 use weir_commands::admin::ListClients;
-use weir_commands::volumes::VolumeReport;
-use weir_wire::refusal;
+use weir_commands::volumes::{AttachmentChange, VolumeReport};
 use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, ClientList};
+use weir_wire::{ErrorCode, refusal};
 
+use super::attach::end;
 use crate::{Client, Result};
 
 async fn clients_of(cell: &Client, volume: &VolumeReport) -> Result<ClientList> {
@@ -62,6 +63,30 @@ pub async fn to_abort(
         return Err(why.volume(name));
     }
     Ok(Some(target.id))
+}
+
+/// A guest that has not written looks the same at either end, so only a target without a client is known not to have it.
+pub async fn abort(
+    cell: &Client,
+    volume: &VolumeReport,
+    change: AttachmentChange,
+    named: Option<AttachmentId>,
+) -> Result<()> {
+    let name = &volume.info.name;
+    let Err(why) = end(cell, volume, change, true).await else { return Ok(()) };
+    match (why.code, pending(volume, named)) {
+        (ErrorCode::VolumeInUse, Some(Attachment { gateway, id, .. })) => Err(refusal!(
+            MigrationUnclear,
+            "the migration of '{name}' to {gateway} is not aborted: its target has a client that has not said goodbye, so the \
+             guest may be running there. Stop the VM at the target, and then run `weir volume detach {name} --attachment {id}`"
+        )
+        .volume(name)),
+        // The target may have written meanwhile.
+        (ErrorCode::AttachmentsChanged, _) => {
+            to_abort(cell, &cell.describe(&name.into()).await?.1, named).await.and(Err(why))
+        }
+        _ => Err(why),
+    }
 }
 
 pub async fn to_complete(

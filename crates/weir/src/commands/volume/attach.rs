@@ -64,7 +64,7 @@ pub struct Attach {
 pub struct Detach {
     #[arg(value_parser = volume_name)]
     name: String,
-    /// The latest migration has failed: end its target's attachment. Refused unless its source is connected
+    /// The latest migration has failed: end its target's attachment. Refused unless its source is connected and its target is unused
     #[arg(long, conflicts_with = "complete_migration")]
     abort_migration: bool,
     /// The latest migration has succeeded: end its source's attachment. Refused unless its target is connected
