@@ -17,5 +17,14 @@ A leader did wait for silent recorders that could have all copies of a write, bu
 
 The test is `recorders_that_were_left_out_validate_no_older_store_by_themselves`.
 
-**What is left.** Where every volume has 3 copies, two silent recorders cannot have acknowledged a write, but they can have saved a command. To the others that is just two dead nodes and an outage of the controllers, which must need no operator.
-[The fault model](../../docs/design/fault-model.md#what-cannot-be-told-apart) states it.
+**It forgot a command.** Where every volume has 3 copies, two silent recorders cannot have acknowledged a write, but they can have saved a command. We held that to the others this is just two dead nodes and an outage of the controllers, which must need no operator.
+An independent test at 7384e329 showed it on real processes, with the three frozen.
+
+But a process can tell that it has been frozen. Each recorder now looks at its clock every second, and says so if it has not run for 5 s since a leader was last in touch.
+If all that a new leader hears have been frozen or restarted since then, it waits for the rest, or for `weir go-on`, as after a blackout. The test is `recorders_that_were_left_out_while_they_were_frozen_forget_no_command`.
+
+To count a frozen recorder as restarted needs no new field. But then two pauses beside one dead node would be a cold start, although the others have seen everything.
+
+The cost is a timer on each node. And a cell whose machines are all suspended needs the operator's word if it wakes with a recorder gone and a new leader. This holds from version 12 on.
+
+**What is left** is the same with recorders that were cut off, which [no process can tell](../what-cannot-be-fixed.md#recorders-that-were-cut-off-and-given-up).

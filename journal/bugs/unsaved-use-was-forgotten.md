@@ -57,6 +57,17 @@ If every process then restarts and the store is erased, no durable byte tells th
 | A refusal counts as a note | The client is forgotten with its gateway and the store alone |
 | **The recorder keeps the note in memory, and tries to write it at each call of the leader** | Chosen. It answers only once two writes have failed, since the first failure can move its copy to another disk |
 
-The client is now forgotten only if a quorum has no note left. That takes recorders whose every disk refuses writes, their restart before that has ended, and the loss of the gateway and of the store.
-[The promises](../../docs/reference/promises.md#beyond-the-tolerance) list it. A new ballot is still promised only on disk.
-`a_guest_that_connects_while_no_disk_takes_writes_can_read_and_outlasts_its_gateway_and_the_store` has the case without that restart.
+A new ballot is still promised only on disk. `a_guest_that_connects_while_no_disk_takes_writes_can_read_and_outlasts_its_gateway_and_the_store` is the test.
+
+## The recorders restart too
+
+That left the client forgotten if those recorders restarted, and its gateway and the store were lost. An independent test at 7384e329 showed it on real processes.
+The table overlooks one durable place: the state directory of the leader's controller.
+
+A recorder now says when its note is only in memory. The controller then writes the store's version to a file before the client is served, and removes that once the uses are saved.
+A later leader reads its own file, and a standby tells it of another. If the store lacks that version, every volume gets an absent client. The file names no volumes, since it is so rarely needed.
+
+It costs one sync for each handshake while no disk takes writes, and nothing otherwise. A directory that hangs holds a client up for 2 s. This holds from version 12 on.
+The test is `a_guest_that_connects_while_no_disk_takes_writes_outlasts_a_blackout_that_erases_the_store`.
+
+**What is left** is that the controller's state is lost as well, or that controller returns only after the rollback. [No byte then tells](../what-cannot-be-fixed.md#a-guest-of-which-nothing-durable-knows) of the guest.

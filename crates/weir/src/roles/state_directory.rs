@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use futures::future::LocalBoxFuture;
 use weir_controller::{Memory, Remembered, StateDirectory};
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, MetadataVersion, StoreId, TermNonce};
 use weir_host::Host;
 
@@ -18,28 +19,34 @@ struct Files {
     host: Host,
     store: PathBuf,
     saved: PathBuf,
+    uses: PathBuf,
     has_failed: Cell<bool>,
 }
 
 pub fn memory_in(host: &Host, directory: &Path, cell: CellId) -> Result<Memory> {
     files::create_directory(&std::path::absolute(directory)?)?;
-    let [store, saved] = ["store", "saved"].map(|what| directory.join(format!("{what}-of-cell-{cell}")));
+    let [store, saved, uses] =
+        ["store", "saved", "uses"].map(|what| directory.join(format!("{what}-of-cell-{cell}")));
     let unusable =
         || format!("cannot use {}: remove it, or put another controller's in its place", store.display());
     let kept_store = match std::fs::read_to_string(&store) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         text => Some(StoreId(text.with_context(unusable)?.trim().parse().with_context(unusable)?)),
     };
-    let kept_version = match std::fs::read_to_string(&saved) {
+    let unwritten_uses = version_in(&uses).map(|it| Added::new(Gate::early(), it)).unwrap_or_default();
+    let kept = Remembered { store: kept_store, saved: version_in(&saved), unwritten_uses };
+    Ok(Memory::new(kept, Files { host: host.clone(), store, saved, uses, has_failed: false.into() }))
+}
+
+fn version_in(path: &Path) -> Option<MetadataVersion> {
+    match std::fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         // A power cut can tear this file, and must not keep the controller from starting.
         text => text.ok().as_deref().and_then(parse).or_else(|| {
-            tracing::warn!("{} is damaged, and will be written afresh", saved.display());
+            tracing::warn!("{} is damaged, and will be written afresh", path.display());
             None
         }),
-    };
-    let files = Files { host: host.clone(), store, saved, has_failed: false.into() };
-    Ok(Memory::new(Remembered { store: kept_store, saved: kept_version }, files))
+    }
 }
 
 /// The text has a fixed length, and says it all twice so that damage shows.
@@ -81,6 +88,15 @@ impl StateDirectory for Files {
     fn keep_saved(&self, version: MetadataVersion) -> LocalBoxFuture<'_, ()> {
         let path = self.saved.clone();
         let write = self.host.offload_if_large(usize::MAX, move || overwrite(&path, &text_of(version)));
+        Box::pin(async move { _ = self.has_worked(write.await) })
+    }
+
+    fn keep_unwritten_uses(&self, version: Option<MetadataVersion>) -> LocalBoxFuture<'_, ()> {
+        let path = self.uses.clone();
+        let write = self.host.offload_if_large(usize::MAX, move || match version {
+            Some(version) => files::replace(&path, text_of(version).as_bytes()),
+            None => Ok(std::fs::remove_file(&path)?),
+        });
         Box::pin(async move { _ = self.has_worked(write.await) })
     }
 }

@@ -137,6 +137,10 @@ pub struct Standing {
     /// How long ago a leader with a validated store last called, if one has since the recorder started. After a long gap, calls count
     /// only once they have kept coming for a while.
     pub leaderless_for: Option<Duration>,
+    /// It has been frozen for seconds since that call, so an operator may have given it up.
+    pub has_been_frozen: Added<12, ()>,
+    /// No disk has taken the note of unsaved uses, which a restart would lose.
+    pub has_unwritten_note: Added<12, ()>,
 }
 
 /// Adds the payload to the copy or to the draft. A new identifier `at` 0 begins a new draft, in place of any other.
@@ -182,6 +186,8 @@ pub struct Remembered {
     pub store: Option<StoreId>,
     /// The last version that it has known a quorum of recorders to have.
     pub saved: Option<MetadataVersion>,
+    /// A version that has clients of which recorders know only in memory.
+    pub unwritten_uses: Added<12, MetadataVersion>,
 }
 
 /// A standby or the directory tells the leader what it remembers. A store that contradicts it gives out nothing more.
@@ -196,5 +202,6 @@ pub struct Remind {
 /// The reply to [`Remind`] from a leader whose store is validated nonetheless.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reminded {
+    /// There is none while the caller's unwritten uses are still needed.
     pub saved: Option<MetadataVersion>,
 }

@@ -49,6 +49,7 @@ pub struct Recorder {
     draft: Option<(CopyId, u64)>,
     last_serial: Option<u64>,
     has_restarted: bool,
+    has_been_frozen: bool,
     in_step_since: Option<Instant>,
     led_at: Option<Instant>,
     /// The first and the last call since the recorder was out of touch, until those show that a leader is there.
@@ -64,6 +65,7 @@ impl Recorder {
             draft: None,
             last_serial: None,
             has_restarted: true,
+            has_been_frozen: false,
             in_step_since: None,
             led_at: None,
             calls_since_gap: None,
@@ -72,6 +74,15 @@ impl Recorder {
 
     pub fn kept(&self) -> &Kept {
         &self.kept
+    }
+
+    /// Takes note that the process has not run for this long.
+    pub fn note_pause(&mut self, pause: Duration) {
+        self.has_been_frozen |= pause >= OUT_OF_TOUCH_AFTER;
+    }
+
+    pub fn has_been_frozen(&self) -> bool {
+        self.has_been_frozen
     }
 
     pub fn canvass(&mut self, now: Instant, call: &Canvass) -> Result<Standing, RecorderError> {
@@ -84,6 +95,8 @@ impl Recorder {
             has_restarted: self.has_restarted,
             in_step_for: self.in_step_since.map_or(Duration::ZERO, |since| now - since),
             leaderless_for: self.led_at.map(|at| now - at),
+            has_been_frozen: Default::default(),
+            has_unwritten_note: Default::default(),
         })
     }
 
@@ -165,7 +178,7 @@ impl Recorder {
         let is_recent = |at: Instant| now - at < OUT_OF_TOUCH_AFTER;
         let first = self.calls_since_gap.filter(|&(_, last)| is_recent(last)).map_or(now, |(first, _)| first);
         if self.led_at.is_none_or(is_recent) || now - first >= BACK_IN_TOUCH_AFTER {
-            (self.led_at, self.calls_since_gap) = (Some(now), None);
+            (self.led_at, self.calls_since_gap, self.has_been_frozen) = (Some(now), None, false);
         } else {
             self.calls_since_gap = Some((first, now));
         }

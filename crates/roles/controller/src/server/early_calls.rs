@@ -17,6 +17,7 @@ use weir_rpc::Call;
 use weir_wire::control::keys::ShowRootKeys;
 use weir_wire::control::rejoin::{CannotRejoin, ReportBlank, WhichDisks};
 use weir_wire::control::{BindHost, FindName, Heartbeat, Join, Lookup, Renew};
+use weir_wire::recorder::Remind;
 
 /// Each of these stores nothing that it holds, or asks for the cell's version before it does.
 const EARLY: &[u16] = &[
@@ -40,6 +41,7 @@ const EARLY: &[u16] = &[
     ListMoves::METHOD,
     Lookup::METHOD,
     ReleaseNames::METHOD,
+    Remind::METHOD,
     ReportBlank::METHOD,
     SetBackupSchedule::METHOD,
     SetSchedule::METHOD,

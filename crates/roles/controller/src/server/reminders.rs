@@ -31,7 +31,8 @@ pub async fn keep_reminding(dispatcher: &Dispatcher, config: &Config, memory: &M
         match host.timeout(ANSWER_WITHIN, link.call(&call)).await {
             // This controller may have led meanwhile.
             Ok(Ok(Ok(Some(Reminded { saved: Some(saved) })))) if memory.recall() == remembered => {
-                memory.note_saved(saved)
+                memory.note_saved(saved);
+                memory.forget_unwritten_uses();
             }
             Ok(Err(error)) if error.shows_lack_of::<Remind>() => {
                 *not_before = host.now() + EARLIER_RELEASE_ASKED_EVERY

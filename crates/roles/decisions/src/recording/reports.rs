@@ -26,6 +26,8 @@ struct Report {
     serial: u64,
     label: Option<Label>,
     has_restarted: bool,
+    has_been_frozen: bool,
+    has_unwritten_note: bool,
     /// The last errand with a ballot that it has obeyed.
     obeyed: Option<Errand>,
     denies_lead: bool,
@@ -162,6 +164,8 @@ impl Reports {
             let uses = standing.kept.promise.and_then(|it| it.unsaved_uses.get().cloned()?);
             report.uses = uses.map(|it| it.uses);
             report.has_restarted = standing.has_restarted;
+            report.has_been_frozen = standing.has_been_frozen.get().is_some();
+            report.has_unwritten_note = standing.has_unwritten_note.get().is_some();
             report.denies_lead |= errand.ballot.is_some() && standing.in_step_for >= LONGEST_LEASE;
             report.led_until = standing.leaderless_for.map(|it| now + LED_FOR.saturating_sub(it));
         }
@@ -235,6 +239,17 @@ impl Reports {
 
     pub fn uses_at(&self, name: &str) -> Option<&UnsavedUses> {
         self.all.get(name)?.uses.as_ref()
+    }
+
+    pub fn has_unwritten_notes(&self) -> bool {
+        self.all.values().any(|report| report.has_unwritten_note)
+    }
+
+    /// Whether none of these has been running all along since its last leader, and one of them because it was frozen.
+    pub fn have_all_been_away<'a>(&self, names: impl Iterator<Item = &'a String>) -> bool {
+        let reports = Vec::from_iter(names.filter_map(|name| self.all.get(name)));
+        reports.iter().any(|it| it.has_been_frozen)
+            && reports.iter().all(|it| it.has_been_frozen || it.has_restarted)
     }
 
     pub fn labels(&self) -> impl Iterator<Item = (&String, &Label)> {

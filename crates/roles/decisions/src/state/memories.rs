@@ -5,7 +5,7 @@ use weir_wire::recorder::{Remembered, Remind, Reminded};
 
 use super::ControllerState;
 
-const MAX_CONTROLLERS: usize = 64;
+pub(super) const MAX_CONTROLLERS: usize = 64;
 const MAX_NAME_CHARS: usize = 40;
 
 impl ControllerState {
@@ -13,13 +13,20 @@ impl ControllerState {
         (cell == self.cell.id()).then_some(())?;
         self.note_memory(&name, remembered);
         self.review_validation();
-        self.is_validated().then_some(Reminded { saved: self.recording().saved_version() })
+        let may_forget = remembered.unwritten_uses.get().is_none() || self.has_saved_all_uses();
+        self.is_validated()
+            .then_some(Reminded { saved: self.recording().saved_version().filter(|_| may_forget) })
     }
 
-    pub(super) fn note_memory(&mut self, name: &str, Remembered { store, saved }: Remembered) {
+    pub(super) fn note_memory(
+        &mut self,
+        name: &str,
+        Remembered { store, saved, unwritten_uses }: Remembered,
+    ) {
         let name = String::from_iter(name.chars().take(MAX_NAME_CHARS));
         store.into_iter().for_each(|store| self.cell.note_former_store(&self.cx, store, &name));
         saved.into_iter().for_each(|saved| self.cell.note_revision_shown(saved));
+        unwritten_uses.get().into_iter().for_each(|&version| self.note_unwritten_uses(&name, version));
         let is_lacking =
             |&it: &MetadataVersion| it.store == self.cx.metadata_version.store && !self.cell.follows(it);
         if let Some(saved) = saved.filter(is_lacking).filter(|_| self.lacked_versions.len() < MAX_CONTROLLERS)

@@ -143,7 +143,8 @@ impl ControllerState {
 
     /// Forgetting recorders lets fewer than a quorum save changes. If the forgotten ones are started again, they agree with a
     /// store from before that. So the others get a moment to answer. And they are waited for if they could have all copies of
-    /// a write, to any volume or with `go-on` to every one, unless a leader has only just been calling those that are heard. After a blackout the standbys get a
+    /// a write, to any volume or with `go-on` to every one, or if all that are heard have been frozen. None is if a leader
+    /// has only just been calling those that are heard. After a blackout the standbys get a
     /// moment too. They may remember what only a silent recorder has, whose copy a ballot would outrank.
     fn may_have_heard_only_forgotten_recorders(&self) -> bool {
         let (Some(roster), reports) = (self.recording().roster(), &self.recording().reports) else {
@@ -164,6 +165,10 @@ impl ControllerState {
             !unheard.is_empty() && self.nodes.count_unheard_domains(&unheard) >= copies.into()
                 || !self.have_all_nodes_called() && unheard.iter().any(may_have_a_copy)
         });
+        let may_know_more = may_know_more
+            || !unheard.is_empty()
+                && self.cx.config.after_blackout == AfterBlackout::Wait
+                && reports.have_all_been_away(roster.members().into_iter().filter(|name| is_heard(name)));
         !roster.is_saved(is_heard) && self.cx.now - self.began < FIRST_ANSWERS_WITHIN
             || may_know_more
                 && !roster

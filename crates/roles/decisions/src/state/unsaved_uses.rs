@@ -5,14 +5,18 @@
 //! If its store lacks what a note speaks of, it gives those volumes an absent client, which stands for all that it may lack.
 //!
 //! A leader writes over a note only once it has taken that into its own, and ends its own once all of that is saved.
+//!
+//! Recorders whose disks take no writes have their notes only in memory. The leader's controller then remembers a version that
+//! has those clients, which stands for a note of all volumes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
+use weir_core::{MetadataVersion, VolumeId};
 use weir_wire::recorder::UnsavedUses;
 
 use super::ControllerState;
+use super::memories::MAX_CONTROLLERS;
 use crate::context::SaveTicket;
 
 #[derive(Default)]
@@ -21,6 +25,8 @@ pub(super) struct UseNotes {
     own: Option<(UnsavedUses, SaveTicket)>,
     /// The recorders' notes that need not be taken in again.
     known: Vec<UnsavedUses>,
+    /// What each controller remembers, and whether that has been taken in.
+    remembered: BTreeMap<String, (MetadataVersion, bool)>,
 }
 
 impl ControllerState {
@@ -39,6 +45,30 @@ impl ControllerState {
         };
         let has_note = |name: &String| recording.reports.uses_at(name).is_some_and(is_enough);
         recording.is_saved(revision) || recording.roster().is_some_and(|it| it.may_run_ahead(has_note))
+    }
+
+    /// Returns what the controller must remember before it lets in the clients that [are kept](Self::are_uses_kept).
+    pub fn unwritten_uses(&self, revision: u64) -> Added<12, MetadataVersion> {
+        match !self.recording().is_saved(revision) && self.recording().reports.has_unwritten_notes() {
+            true => Added::if_switched_on(self.cell.cluster_version(), self.cx.metadata_version),
+            false => Added::default(),
+        }
+    }
+
+    pub(super) fn note_unwritten_uses(&mut self, controller: &str, version: MetadataVersion) {
+        let all = &mut self.use_notes.remembered;
+        if version.store == self.cx.metadata_version.store
+            && all.get(controller).map_or(all.len() < MAX_CONTROLLERS, |it| it.0 != version)
+        {
+            all.insert(controller.into(), (version, false));
+        }
+    }
+
+    /// Whether controllers may forget the versions that they have shown.
+    pub fn has_saved_all_uses(&self) -> bool {
+        self.nodes.is_term_saved()
+            && self.use_notes.own.is_none()
+            && self.use_notes.remembered.values().all(|&(_, is_taken_in)| is_taken_in)
     }
 
     /// Returns what a recorder is to keep in place of the note that it has shown, if that is something else.
@@ -67,6 +97,16 @@ impl ControllerState {
     /// Call this in the step in which a recorder has answered, or the store has been validated.
     pub(super) fn review_use_notes(&mut self) {
         self.use_notes.own.take_if(|(_, ticket)| self.nodes.is_saved(*ticket));
+        if self.is_validated() && Gate::<11>::open(self.cell.cluster_version()).is_ok() {
+            let new = self.use_notes.remembered.values_mut().filter(|(_, is_taken_in)| !is_taken_in);
+            let new = Vec::from_iter(new.map(|(version, is_taken_in)| {
+                *is_taken_in = true;
+                *version
+            }));
+            if !new.into_iter().all(|version| self.surely_has(version)) {
+                self.take_in(&UnsavedUses { volumes: None, version: None });
+            }
+        }
         // A term that has saved anything has heard a quorum, so any further note is out of date.
         if self.nodes.is_term_saved() {
             return self.use_notes.known.clear();
@@ -82,22 +122,25 @@ impl ControllerState {
             if is_own || self.use_notes.known.contains(note) {
                 continue;
             }
-            let is_lost = note.version.is_none_or(|version| !self.surely_has(version));
-            if is_lost {
-                let volumes =
-                    Vec::from_iter(self.volumes.iter().map(|(id, _)| id).filter(|&id| note.has(id)));
-                tracing::warn!(
-                    volumes = volumes.len(),
-                    "the metadata store may lack clients, which count as absent"
-                );
-                for volume in volumes {
-                    self.sessions.note_unknown_client(&mut self.cx, &mut self.volumes, volume);
-                }
-            }
-            self.add_to_own_note(note.volumes.clone(), is_lost);
+            self.take_in(note);
             self.use_notes.known.push(note.clone());
         }
         self.use_notes.known = shown;
+    }
+
+    fn take_in(&mut self, note: &UnsavedUses) {
+        let is_lost = note.version.is_none_or(|version| !self.surely_has(version));
+        if is_lost {
+            let volumes = Vec::from_iter(self.volumes.iter().map(|(id, _)| id).filter(|&id| note.has(id)));
+            tracing::warn!(
+                volumes = volumes.len(),
+                "the metadata store may lack clients, which count as absent"
+            );
+            for volume in volumes {
+                self.sessions.note_unknown_client(&mut self.cx, &mut self.volumes, volume);
+            }
+        }
+        self.add_to_own_note(note.volumes.clone(), is_lost);
     }
 
     fn add_to_own_note(&mut self, mut volumes: Option<BTreeSet<VolumeId>>, mut is_lost: bool) {

@@ -5,6 +5,7 @@
 
 mod copy;
 mod home;
+mod pulse;
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -13,7 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::select;
 use home::Home;
+use pulse::Pulse;
 use weir_core::StoreId;
+use weir_core::compat::Added;
 use weir_wire::recorder::{
     Canvass, Delegate, Delegated, FetchCopy, Kept, Mandate, Promise, Record, Recorder, RecorderCall,
     RecorderError, Standing,
@@ -27,10 +30,16 @@ const CHECK_EVERY: Duration = Duration::from_secs(10);
 
 /// Serves the queue from the node's present store, and returns once that has stopped.
 pub async fn serve(node: Rc<Node>) {
+    let pulse = Pulse::new(&node.host);
+    select(pin!(serve_with(&node, &pulse)), pin!(pulse.keep_beating())).await;
+}
+
+async fn serve_with(node: &Node, pulse: &Pulse) {
     let (store, host, queue) = (node.store(), &node.host, &node.recorder_queue);
     let home = Home::new(store.clone(), node.cache.clone());
     let mut keeper = Keeper {
-        node: &node,
+        node,
+        pulse,
         rules: Recorder::new(Kept::default()),
         home,
         checks: 0,
@@ -60,6 +69,7 @@ pub async fn serve(node: Rc<Node>) {
 
 struct Keeper<'a> {
     node: &'a Node,
+    pulse: &'a Pulse,
     /// Its label is that of the home's copy, except for a while after the copy's device has failed.
     rules: Recorder,
     home: Home,
@@ -70,6 +80,7 @@ struct Keeper<'a> {
 
 impl Keeper<'_> {
     async fn answer(&mut self, call: RecorderCall, payload: &[u8]) {
+        self.rules.note_pause(self.pulse.take_longest_pause());
         match call {
             RecorderCall::Canvass(call, responder) => responder.reply(self.canvass(&call).await),
             RecorderCall::Record(call, responder) => responder.reply(self.record(&call, payload).await),
@@ -128,7 +139,13 @@ impl Keeper<'_> {
             };
         }
         self.adopt(rules, call.mandate.as_ref());
-        Ok(standing)
+        let version = self.node.store().metadata_versions().cluster_version;
+        let flag = |is_set| if is_set { Added::if_switched_on(version, ()) } else { Added::default() };
+        Ok(Standing {
+            has_been_frozen: flag(self.rules.has_been_frozen()),
+            has_unwritten_note: flag(self.has_unwritten_note),
+            ..standing
+        })
     }
 
     async fn write_promise(&mut self, promise: &Option<Promise>) -> Result<(), RecorderError> {

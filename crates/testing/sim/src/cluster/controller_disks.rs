@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use weir_controller::{Memory, Remembered, StateDirectory};
+use weir_core::compat::{Added, Gate};
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Host;
 
@@ -57,6 +58,14 @@ impl StateDirectory for Disk {
                 self.host.sleep(time).await;
             }
             self.all.kept.borrow_mut().entry(self.number).or_default().saved = Some(version);
+        })
+    }
+
+    fn keep_unwritten_uses(&self, version: Option<MetadataVersion>) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.host.sleep(self.all.sync_time.get().unwrap_or_default()).await;
+            self.all.kept.borrow_mut().entry(self.number).or_default().unwritten_uses =
+                version.map(|it| Added::new(Gate::early(), it)).unwrap_or_default();
         })
     }
 }

@@ -409,7 +409,7 @@ impl Reconciler {
         if !leader.look(|index| index.has_names_in(self.cell)) {
             return true;
         }
-        let remembered = Remembered { store: Some(former), saved: None };
+        let remembered = Remembered { store: Some(former), ..Remembered::default() };
         let call = Remind { gate: Gate::early(), name: "the directory".into(), cell: self.cell, remembered };
         for address in &self.addresses {
             let link = Link::new(&leader.host, address).meant_for(Addressee::in_cell_of(new));

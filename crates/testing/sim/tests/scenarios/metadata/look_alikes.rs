@@ -482,6 +482,29 @@ fn recorders_that_were_left_out_validate_no_older_store_by_themselves() {
     }
 }
 
+/// The same with a command in place of the write, and with 3 copies, so that the two cannot have had all copies of a write.
+#[test]
+fn recorders_that_were_left_out_while_they_were_frozen_forget_no_command() {
+    let (cluster, _client) = written(1, 3);
+    (0..3).for_each(|node| cluster.process(Node(node)).pause());
+    cluster.world.run_for(15 * SECOND);
+    let (store, remembered) = (cluster.stores[0].image(), cluster.controllers_disks().clone());
+    assert_eq!(recover(&cluster, &[0, 1]), Recovery::Whole);
+    cluster.create_volume("later", 16, crate::copies(2), false);
+    for machine in cluster.shape.machines().into_iter().filter(|it| !matches!(it, Node(0..3))) {
+        cluster.process(machine).lose_power();
+    }
+    cluster.stores[0].replace(store);
+    *cluster.controllers_disks() = remembered;
+    cluster.heal_but_for(&[3, 4]);
+    cluster.world.run_for(20 * SECOND);
+    assert!(cluster.try_ask(&ListVolumes).is_none(), "a volume is denied");
+    assert_eq!(cluster.advised_word(), Some(vec!["n3".into(), "n4".into()]));
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(cluster.volumes().len(), 2);
+}
+
 #[test]
 fn a_recovery_that_would_leave_out_a_quorum_is_refused_each_time_and_leaves_out_nobody() {
     let cluster = Cluster::new(1, patient(7));

@@ -316,6 +316,43 @@ fn a_guest_that_connects_while_no_disk_takes_writes_can_read_and_outlasts_its_ga
     }
 }
 
+/// Returns the cell after a blackout that has erased its store, and before which a guest has read while no node's disk took writes.
+fn after_losing_all_that_nodes_knew_of_a_guest(controllers: usize, erases_controllers: bool) -> Cluster {
+    let cluster =
+        with_snapshot(Cluster::new(1, Shape { controllers, rebuild_after: 3600 * SECOND, ..shape() }));
+    cluster.world.run_for(10 * SECOND);
+    let refuse = |bytes| {
+        (0..4).flat_map(|node| cluster.drives_of(node, "")).for_each(|it| it.refuse_writes_to(0..bytes))
+    };
+    refuse(u64::MAX);
+    cluster.world.run_for(20 * SECOND);
+    cluster.slow_controllers_disks(SECOND / 10);
+    let guest = plain_client(&cluster, 0, "disk");
+    cluster.wait("a read", guest.read(0, 4096)).unwrap();
+    cluster.black_out();
+    cluster.stores[0].replace(Default::default());
+    if erases_controllers {
+        cluster.erase_controllers_disks();
+    }
+    refuse(0);
+    cluster.heal();
+    cluster.world.run_for(60 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_guest_that_connects_while_no_disk_takes_writes_outlasts_a_blackout_that_erases_the_store() {
+    for controllers in [1, 3] {
+        let cluster = after_losing_all_that_nodes_knew_of_a_guest(controllers, false);
+        assert_is_in_use(&cluster);
+        evict_all(&cluster);
+        cluster.black_out();
+        cluster.heal();
+        cluster.world.run_for(30 * SECOND);
+        roll_back(&cluster).unwrap();
+    }
+}
+
 /// The gateway repeats the use until it hears that it has been saved.
 #[test]
 fn an_eviction_ends_for_good_a_use_that_could_not_be_saved() {
