@@ -422,6 +422,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A restored backup dropped writes on credit because nodes called a moment late](bugs/late-holders-of-a-backup.md)
 - [Late news that nothing was live could make a merge drop live blocks](bugs/late-news-of-nothing.md)
 - [A purge that had been called off destroyed a kept volume](bugs/late-purge.md)
+- [A late repeat brought a deleted volume back](bugs/late-repeat-brought-a-volume-back.md)
 - [A repeat of a restore failed, although its volume was whole (F20, J28)](bugs/late-repeat-of-a-restore.md)
 - [Late spindles made a volume wait for a dead node (R8)](bugs/late-spindles.md)
 - [A late request without guards undid later ones](bugs/late-unguarded-requests.md)

@@ -18,7 +18,7 @@ answer, but not a name that changes hands while one call is under way.
 **Cost.** Nine calls have a new field, and `FindBearers` is new. Each of these commands asks for status and for its volumes first. With several cells, a
 deletion or a rename waits up to 15 s for a cell that is down before it is recorded, and is refused if all cells are down or version 9 is not switched on.
 
-**Left as it is.** A repeated `create`, `clone` or `undelete` whose result has been deleted meanwhile is carried out again. That destroys nothing.
+A repeated `create`, `clone` or `undelete` whose result had been deleted meanwhile was carried out again, until [a later fix](late-repeat-brought-a-volume-back.md).
 
 **An independent review** found that `delete` said "Deleted" of a volume that had been rolled back and renamed while its prompt waited. It now looks again after the
 prompt, before its first try (`a_volume_that_is_rolled_back_and_renamed_while_the_prompt_waits_is_not_reported_as_deleted`). That also tells apart two volumes that

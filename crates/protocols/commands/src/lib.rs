@@ -28,6 +28,7 @@ pub mod seen;
 pub mod settings;
 pub mod shipments;
 pub mod snapshots;
+pub mod spent;
 pub mod spread;
 pub mod status;
 pub mod tenants;

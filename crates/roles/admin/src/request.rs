@@ -12,7 +12,7 @@ use crate::{Client, Result};
 /// Any text that a caller gives with one change and its repeats, and with no other change.
 ///
 /// The cluster keeps it with what the change has made. So a repeat is known for as long as that lasts under its name,
-/// through any failover, and is carried out anew after that.
+/// through any failover. After that, one which would give a volume a name is [refused](weir_commands::spent).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RequestId(pub String);
 

@@ -35,10 +35,11 @@ use weir_commands::directory::{QuotaCopy, Unsettled};
 use weir_commands::names::{RenameVolume, UndeleteVolume};
 use weir_commands::seen::{Bearer, Seen, check_seen, no_longer_the_same};
 use weir_commands::snapshots::CloneSnapshot;
+use weir_commands::spent::SpentRequests;
 use weir_commands::tenants::{Allocation, Quotas};
 use weir_commands::volumes::CreateVolumes;
-use weir_core::compat::Added;
 use weir_core::compat::{self, ClusterVersion, DecodeError, Mismatch, UnknownFormat, VERSION};
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::types::VolumeInfo;
@@ -128,6 +129,7 @@ pub struct VolumeIndex {
     /// The names that are `Going`, and whose volumes are to be [purged](purges) too.
     purges: BTreeSet<String>,
     held: BTreeMap<CellId, held_names::HeldInCell>,
+    pub spent: SpentRequests,
     listings: BTreeMap<CellId, Listing>,
     quotas: Quotas,
     /// A term learns this from the cells.
@@ -368,6 +370,7 @@ impl VolumeIndex {
         first_stage: Stage,
     ) -> Result<(), AdminError> {
         self.check_seen(seen, std::slice::from_ref(from))?;
+        self.spent.check_is_new(*request, std::slice::from_ref(to))?;
         self.check_not_being_renamed(std::slice::from_ref(from))?;
         self.check_not_held(std::slice::from_ref(to), None)?;
         let Entry { cell, stage, .. } = self
@@ -485,9 +488,20 @@ impl VolumeIndex {
         });
         self.changes.push((format!("n/{name}"), entry.as_ref().map(compat::encode)));
         match entry {
-            Some(entry) => self.entries.insert(name.into(), entry),
-            None => self.entries.remove(name),
-        };
+            Some(entry) => _ = self.entries.insert(name.into(), entry),
+            None => self.entries.remove(name).into_iter().for_each(|former| self.spend_request_of(&former)),
+        }
+    }
+
+    /// A call that was only pending may be tried again.
+    fn spend_request_of(&mut self, former: &Entry) {
+        let request = former.request.filter(|_| matches!(former.stage, Stage::There | Stage::Going));
+        let gate = self.cluster_version().and_then(|it| Gate::open(it).ok());
+        for (request, record) in
+            gate.zip(request).into_iter().flat_map(|(gate, it)| self.spent.spend(gate, it))
+        {
+            self.changes.push((format!("spent/{request}"), record.as_ref().map(compat::encode)));
+        }
     }
 
     fn apply(&mut self, key: &str, value: Option<&[u8]>) -> Result<(), Unreadable> {
@@ -516,6 +530,10 @@ impl VolumeIndex {
                 self.quotas.insert(tenant.into(), compat::decode(value).map_err(unreadable)?);
             }
             (("q", tenant), None) => _ = self.quotas.remove(tenant),
+            (("spent", request), value) => {
+                let request = request.parse().map_err(|_| foreign())?;
+                self.spent.apply(request, value.map(compat::decode).transpose().map_err(unreadable)?);
+            }
             (("complete", "names"), value) => {
                 self.complete = value.map(compat::decode).transpose().map_err(unreadable)?;
             }

@@ -122,6 +122,7 @@ impl Trash {
             return Ok(());
         }
         cell.check_store(cx.now)?;
+        volumes.spent.check_is_new(call.request, slice::from_ref(&call.name))?;
         let id =
             Some(call.volume).filter(|&id| volumes.is_kept_as_deleted(id)).ok_or_else(|| call.too_late())?;
         let info = &volumes[id].record.info;

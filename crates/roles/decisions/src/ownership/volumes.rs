@@ -6,7 +6,8 @@ use std::ops::{Bound, Index, RangeBounds};
 use weir_commands::pages::Window;
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{RollbackTarget, volume_name_of};
-use weir_core::compat::{Added, Gate};
+use weir_commands::spent::SpentRequests;
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{ExtentNumber, Policy, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification};
@@ -29,6 +30,7 @@ use crate::records::{Key, ScheduleId, Schedules, VolumeRecord};
 /// stay in step with the records.
 #[derive(Default)]
 pub struct Volumes {
+    pub spent: SpentRequests,
     /// This has snapshots too, whether or not they are listed.
     pub(super) all: BTreeMap<VolumeId, Volume>,
     changed: BTreeSet<VolumeId>,
@@ -163,6 +165,17 @@ impl Volumes {
             }
             Some(_) => Ok(true),
             None => self.held_names.check_free(names, returning).map(|()| false),
+        }
+    }
+
+    /// Call this before a volume loses its name. A directory keeps track by itself.
+    pub fn spend_naming_request(&mut self, cx: &mut Context, version: ClusterVersion, id: VolumeId) {
+        let Some(gate) = Gate::open(version).ok().filter(|_| !cx.config.has_directory) else { return };
+        for (request, record) in self.spent.spend(gate, self[id].record.naming_request()) {
+            match record {
+                Some(record) => cx.put(Key::Spent(request), &record),
+                None => cx.delete(Key::Spent(request)),
+            }
         }
     }
 

@@ -42,6 +42,8 @@ pub enum Key {
     Use(VolumeId, UseId),
     /// The names that a volume has lost under a client.
     HeldNames(VolumeId),
+    /// A call that has given a name which is free again.
+    Spent(u64),
     Volume(VolumeId),
     /// A volume's or a snapshot's place in the tree of versions.
     Version(VolumeId),
@@ -77,7 +79,7 @@ impl Key {
     /// Returns a version whose release knows this kind of record, as all later ones do.
     pub fn known_since(self) -> u8 {
         match self {
-            Key::Use(..) | Key::Damage(_) => 12,
+            Key::Use(..) | Key::Spent(_) | Key::Damage(_) => 12,
             Key::Uses(_)
             | Key::HeldNames(_)
             | Key::VolumeKey(_)
@@ -129,6 +131,7 @@ impl Key {
                 )
             }
             ("held", id) => Key::HeldNames(volume(id)?),
+            ("spent", number) => Key::Spent(number.parse().ok()?),
             ("key", id) => Key::VolumeKey(volume(id)?),
             ("target", number) => Key::Target(number.parse().ok()?),
             ("shipment", id) => Key::Shipment(ShipmentId(id.parse().ok()?)),
@@ -183,6 +186,7 @@ impl fmt::Display for Key {
             Key::Uses(id) => write!(f, "uses/{id}"),
             Key::Use(id, UseId { token, nth }) => write!(f, "use/{id}/{}.{nth}", token.0),
             Key::HeldNames(id) => write!(f, "held/{id}"),
+            Key::Spent(number) => write!(f, "spent/{number}"),
             Key::VolumeKey(id) => write!(f, "key/{id}"),
             Key::Target(number) => write!(f, "target/{number}"),
             Key::Shipment(id) => write!(f, "shipment/{}", id.0),

@@ -47,6 +47,7 @@ use weir_commands::directory::Unsettled;
 use weir_commands::holds::Holds;
 use weir_commands::identities::{CloneSource, SnapshotIdentity, VolumeIdentity};
 use weir_commands::snapshots::volume_name_of;
+use weir_commands::spent::SpentRequests;
 use weir_commands::tenants::Quotas;
 use weir_core::compat::{
     self, Added, ClusterVersion, DecodeError, Gate, Mismatch, Software, UnknownFormat, VERSION,
@@ -468,6 +469,7 @@ pub struct Records {
     pub uses: BTreeMap<VolumeId, UsesRecord>,
     pub single_uses: BTreeMap<(VolumeId, UseId), SingleUseRecord>,
     pub held_names: BTreeMap<VolumeId, HeldNamesRecord>,
+    pub spent: SpentRequests,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub versions: BTreeMap<VolumeId, Version>,
     pub extents: BTreeMap<ExtentId, Extent>,
@@ -508,6 +510,7 @@ impl Records {
             Key::Uses(id) => set(&mut self.uses, id, decode(key, value)?),
             Key::Use(volume, id) => set(&mut self.single_uses, (volume, id), decode(key, value)?),
             Key::HeldNames(id) => set(&mut self.held_names, id, decode(key, value)?),
+            Key::Spent(request) => self.spent.apply(request, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
             Key::Version(id) => set(&mut self.versions, id, decode(key, value)?),
             Key::Extent(id) => set(&mut self.extents, id, decode(key, value)?),

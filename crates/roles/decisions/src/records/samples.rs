@@ -40,6 +40,7 @@ fn formats_match_their_samples() {
             uses,
             single_uses,
             held_names,
+            spent: _,
             volumes,
             versions,
             extents,
@@ -68,6 +69,7 @@ fn formats_match_their_samples() {
         one(samples, "clock", clock);
         one(samples, "growth", growth);
         one(samples, "i/1.2.3", Some(()));
+        one(samples, "spent/1", None::<weir_commands::spent::SpentRequest>);
         table(samples, "w/1", wrong_parity);
         table(samples, "d/1.2.3", disputes);
         table(samples, "p/1", issued);

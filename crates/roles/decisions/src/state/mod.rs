@@ -249,6 +249,7 @@ impl ControllerState {
         state.sessions.inherit_sightings(now, records.sightings);
         state.sessions.uses = Register::new(state.cell.cluster_version(), records.uses, records.single_uses);
         state.volumes.inherit_held_names(records.held_names);
+        state.volumes.spent = records.spent;
         state.credits.keys().for_each(|&id| state.sessions.set_has_credit(id, true));
         state.note_memory(&state.cx.config.name.clone(), remembered);
         Beginning::new(state, records.volumes)

@@ -137,6 +137,7 @@ impl ControllerState {
         if self.volumes.were_made_by(call.request, &call.names)? {
             return Ok(());
         }
+        self.volumes.spent.check_is_new(call.request, &call.names)?;
         let CloneSnapshot { request, snapshot: origin, names, shared, tenant, .. } = call;
         let model = self.volumes[snapshot].record.info.clone();
         let model = VolumeInfo {

@@ -32,7 +32,7 @@ impl ControllerState {
             cell,
             stays_uncompressed,
             flash,
-            filled_by: _,
+            filled_by,
         } = call;
         if let Some(other) = cell.filter(|&cell| cell != self.cell.id()) {
             return Err(refusal!(
@@ -47,6 +47,10 @@ impl ControllerState {
         }
         self.cell.check_store(self.cx.now)?;
         is_awaited?;
+        // A shipment's or a mirror's own record says whether it is wanted, and its number may be used again.
+        if filled_by.get().is_none() {
+            self.volumes.spent.check_is_new(request, &names)?;
+        }
         if stays_uncompressed.get().is_some() || flash.get().is_some() {
             Gate::<11>::open(self.cell.cluster_version())?;
         }
@@ -115,6 +119,7 @@ impl ControllerState {
     /// Deletes a volume that has no snapshots, and keeps its data if the cell is set to.
     fn discard_volume(&mut self, id: VolumeId) {
         self.hold_name_if_used(id);
+        self.volumes.spend_naming_request(&mut self.cx, self.cell.cluster_version(), id);
         if self.cx.config.keep_deleted.is_zero() {
             return self.delete_version(id);
         }
@@ -192,6 +197,7 @@ impl ControllerState {
         }
         self.cell.check_store(self.cx.now)?;
         self.volumes.check_seen(seen, [&**from])?;
+        self.volumes.spent.check_is_new(call.request, slice::from_ref(&call.to))?;
         let id = self.volumes.find(from)?;
         match call.may_be_refused_for_use() {
             true => self.check_name_unused(id)?,
@@ -199,6 +205,7 @@ impl ControllerState {
         }
         self.versions.cancel_snapshots_of(&mut self.cx, id);
         self.renamed_with(id).into_iter().for_each(|id| self.hold_name_if_used(id));
+        self.volumes.spend_naming_request(&mut self.cx, self.cell.cluster_version(), id);
         self.volumes.rename(&mut self.cx, &mut self.sessions, id, call);
         Ok(())
     }

@@ -198,6 +198,10 @@ impl Leader {
             Err(why) => Err(why.clone()),
         };
         let record = |volume_index: &mut VolumeIndex| {
+            // A shipment's or a mirror's own record says whether it is wanted, and its number may be used again.
+            if call.filled_by.get().is_none() {
+                volume_index.spent.check_is_new(call.request, &call.names)?;
+            }
             volume_index.check_not_held(&call.names, None)?;
             let mut rooms = rooms?;
             admission.as_ref().map_err(Clone::clone)?;
@@ -235,6 +239,7 @@ impl Leader {
         };
         let admitted = admitted.await;
         let record = |volume_index: &mut VolumeIndex| {
+            volume_index.spent.check_is_new(call.request, &call.names)?;
             let (snapshot, _) = admitted.as_ref().map_err(Clone::clone)?;
             volume_index.check_not_held(&call.names, None)?;
             volume_index.create_clones(call, snapshot);

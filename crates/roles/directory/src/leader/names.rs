@@ -106,6 +106,7 @@ impl Leader {
         };
         let admitted = admitted.await;
         let record = |volume_index: &mut VolumeIndex| {
+            volume_index.spent.check_is_new(call.request, slice::from_ref(&call.name))?;
             let (info, _) = admitted.as_ref().map_err(Clone::clone)?;
             volume_index.check_not_held(slice::from_ref(&call.name), Some(info.id))?;
             volume_index.undelete(call, info);

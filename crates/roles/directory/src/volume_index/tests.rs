@@ -53,6 +53,7 @@ fn formats_match_their_samples() {
         samples.of::<Entry>("n/NAME");
         samples.of::<TenantQuota>("q/TENANT");
         samples.of::<CellStore>("s/CELL");
+        samples.of::<weir_commands::spent::SpentRequest>("spent/NUMBER");
         samples.of::<Complete>("complete/names");
     });
 }

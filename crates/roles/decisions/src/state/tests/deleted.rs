@@ -47,7 +47,7 @@ fn a_deleted_volume_keeps_its_space_for_the_whole_time_whatever_the_next_control
     assert_eq!(rig.cell.trash.ids().count(), 1);
     rig.run(10.0);
     assert!(rig.cell.volumes.iter().next().is_none() && rig.cell.extents.is_empty());
-    assert!(undelete(&mut rig, 1, owned.volume, "v").is_err());
+    assert!(undelete(&mut rig, 100, owned.volume, "v").is_err());
     rig.assert_at_rest();
 }
 
@@ -57,7 +57,7 @@ fn a_pause_of_the_leader_purges_no_deleted_volume() {
     delete(&mut rig);
     rig.cell.advance(rig.cell.cx.now + Duration::from_secs(3600), rig.store.metadata_version);
     rig.run(50.0);
-    undelete(&mut rig, 1, owned.volume, "v").unwrap();
+    undelete(&mut rig, 100, owned.volume, "v").unwrap();
 }
 
 #[test]
@@ -123,5 +123,5 @@ fn time_in_which_no_volume_can_be_undeleted_does_not_count() {
     assert!(!rig.cell.takes_commands());
     (0..3).for_each(|node| rig.restart(node));
     rig.run(10.0);
-    undelete(&mut rig, 1, owned.volume, "v").unwrap();
+    undelete(&mut rig, 100, owned.volume, "v").unwrap();
 }

@@ -3,13 +3,13 @@
 use std::num::NonZeroU64;
 
 use futures::future::join;
-use weir_commands::names::RenameVolume;
+use weir_commands::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_commands::seen::{Bearer, FindBearers, Seen};
 use weir_commands::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, FindSnapshots, FlattenVolume, RollBack, RollbackTarget,
 };
 use weir_commands::tenants::SetTenant;
-use weir_commands::volumes::{CapVolume, ChangePolicy, DeleteVolumes, GrowVolume};
+use weir_commands::volumes::{CapVolume, ChangePolicy, CreateVolumes, DeleteVolumes, GrowVolume};
 use weir_core::Policy;
 use weir_core::compat::{Added, Gate};
 use weir_rpc::Link;
@@ -78,6 +78,59 @@ fn a_repeated_deletion_leaves_alone_the_volume_that_has_the_name_now() {
 
         assert!(cluster.ask_front(&delete).is_err());
         assert_eq!(info(&cluster, "db").id, restored);
+    }
+}
+
+#[test]
+fn a_late_repeat_does_not_give_a_name_again_that_has_been_freed_since() {
+    for cells in [1, 2] {
+        let keep_deleted = 3600 * crate::SECOND;
+        let cluster = Cluster::new(1, Shape { cells, keep_deleted, ..Shape::roomy(4 * cells) });
+        let create = CreateVolumes {
+            request: 1,
+            names: vec!["db".into()],
+            size_bytes: 1 << 20,
+            policy: Policy::new(3, None).unwrap(),
+            shared: false,
+            tenant: None,
+            cell: None,
+            stays_uncompressed: Added::default(),
+            flash: Added::default(),
+            filled_by: Added::default(),
+        };
+        cluster.ask_front(&create).unwrap();
+        let cell = usize::from(info(&cluster, "db").id.cell.0);
+        let (names, seen) = (vec!["db@a".into()], Seen::default());
+        let take = CreateSnapshots { request: 2, names, together: false, unix_seconds: 0, seen };
+        cluster.wait_until("a snapshot", || cluster.ask_cell(cell, &take) == Ok(Creation::Done));
+        let away = rename(&cluster, 3, "db", "old");
+        rename(&cluster, 4, "old", "db");
+        let (snapshot, names, seen) = ("db@a".into(), vec!["clone".into()], Seen::default());
+        let clone = CloneSnapshot { request: 5, snapshot, names, shared: false, tenant: None, seen };
+        let delete = || {
+            let call = DeleteVolumes { names: vec!["clone".into()], force: false, seen: Seen::default() };
+            cluster.ask_front(&call).unwrap();
+        };
+        cluster.ask_front(&clone).unwrap();
+        delete();
+        let volume = cluster.ask_cell(cell, &ListDeleted)[0].info.id;
+        let undelete = UndeleteVolume { request: 6, volume, name: "clone".into() };
+        cluster.ask_front(&undelete).unwrap();
+        delete();
+        assert!(cluster.ask_front(&away).is_err(), "the volume is renamed again");
+        rename(&cluster, 7, "db", "archive");
+        let clone = CloneSnapshot { snapshot: "archive@a".into(), ..clone };
+
+        for _ in 0..2 {
+            let answers =
+                [cluster.ask_front(&create), cluster.ask_front(&clone), cluster.ask_front(&undelete)];
+            assert_eq!(answers.map(|it| it.map_err(|why| why.code)), [Err(ErrorCode::VolumeChanged); 3]);
+            assert_eq!(Vec::from_iter(cluster.volumes().into_iter().map(|it| it.info.name)), ["archive"]);
+            cluster.black_out();
+            cluster.heal();
+            cluster.world.run_for(20 * crate::SECOND);
+        }
+        cluster.ask_front(&CreateVolumes { request: 8, ..create }).unwrap();
     }
 }
 
