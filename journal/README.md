@@ -581,6 +581,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A damaged revocation list shut everybody out, and an older or a second one let revoked keys in (S7)](bugs/revocation-lists.md)
 - [A revoked tenant that had said goodbye went on wiping its volume (P56)](bugs/revoked-after-goodbye.md)
 - [The Proxmox plugin believed a revoked API server (P56, P96)](bugs/revoked-api-server.md)
+- [A revoked controller still knew the root key](bugs/revoked-controller-knew-the-root-key.md)
 - [A revoked operator still wrote to etcd (P56)](bugs/revoked-operator-keeps-etcd.md)
 - [The conversion of old data filled a cell whose restore was unfinished](bugs/rewrites-fill-a-restored-cell.md)
 - [After a wrong store, the right one was refused (M9)](bugs/right-store-refused.md)

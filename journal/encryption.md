@@ -104,7 +104,7 @@ Sharing root keys through the store, as [the metadata's secrets](metadata-secret
 ## What is left
 
 - Replacing the root key wraps the same volume keys again. A volume's key that has leaked is replaced only by cloning and flattening the volume.
-- Revoking a controller does not change the default root key. A new authority or an operator's key does.
+- Revoking a controller did not change the default root key, until [a later fix](bugs/revoked-controller-knew-the-root-key.md).
 - Tests that aim damage by searching disks for a guest's bytes, and the seeds of `--beyond`, run with signatures but without a root key. Other seeds with credentials encrypt, and replace the root key again and again.
   `--keys` adds lost stores and upgrades.
 - Seeds 0 to 59 of `--keys` passed before cold data was kept in sorted runs. With those, at dafd9d25, three of the first 30 failed. In 25 a small full cell refused an overwrite, as it did without credentials in seed 10 of `--snapshots`.

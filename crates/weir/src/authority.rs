@@ -6,6 +6,7 @@
 //! issued/SERIAL.pem   each certificate that has been issued, so that it can be revoked once its holder has lost it
 //! revoked/SERIAL.pem
 //! last-leak           the instant whose secret seals the nodes' copy of the metadata
+//! last-root-leak      when a controller was last revoked, which gives the default root key
 //! successor           the path of the authority that has taken over from this one, if any has
 //! ```
 
@@ -27,6 +28,7 @@ const KEY: &str = "ca-key.pem";
 const ISSUED: &str = "issued";
 const REVOKED: &str = "revoked";
 const LAST_LEAK: &str = "last-leak";
+const LAST_ROOT_LEAK: &str = "last-root-leak";
 const SUCCESSOR: &str = "successor";
 
 pub struct AuthorityDirectory {
@@ -54,7 +56,7 @@ impl AuthorityDirectory {
     fn save_new(directory: &Path, authority: &Authority, last_leak: Option<Leak>) -> Result<()> {
         Self::check_is_free(directory)?;
         files::create_directory(&std::path::absolute(directory)?)?;
-        note_leak(directory, last_leak)?;
+        note_leak(&directory.join(LAST_LEAK), last_leak)?;
         files::replace(&directory.join(AUTHORITY_CERTIFICATE), authority.certificate.as_bytes())?;
         files::replace_secret(&directory.join(KEY), authority.key.as_bytes())
     }
@@ -73,7 +75,7 @@ impl AuthorityDirectory {
         }
         let mut authority = Authority::create(lifetime)?;
         authority.inherit_secrets(&self.authority)?;
-        Self::save_new(directory, &authority, self.last_leak()?)?;
+        Self::save_new(directory, &authority, self.leak_in(LAST_LEAK)?)?;
         let successor = Self::open(directory)?;
         files::replace(&self.directory.join(SUCCESSOR), successor.directory.as_os_str().as_encoded_bytes())?;
         successor.revoke(&[])
@@ -117,7 +119,10 @@ impl AuthorityDirectory {
         let revoked = self.stored_in(REVOKED)?;
         credentials.revocations = Some(self.authority.revocation_list(&revoked)?);
         if to.role() == Role::Controller {
-            self.authority.add_metadata_secrets(&mut credentials, self.last_leak()?)?;
+            self.authority.add_metadata_secrets(&mut credentials, self.leak_in(LAST_LEAK)?)?;
+            if let Some(leak) = self.leak_in(LAST_ROOT_LEAK)? {
+                self.authority.add_root_secret(&mut credentials, leak)?;
+            }
         }
         // The certificate is recorded before it is handed out, so that every one that is in use can be revoked.
         self.store_in(ISSUED, &Issued::parse(&credentials.certificate)?)?;
@@ -143,7 +148,12 @@ impl AuthorityDirectory {
     pub fn revoke(&self, certificates: &[Issued]) -> Result<PathBuf> {
         self.check_is_in_office()?;
         if certificates.iter().any(Issued::could_read_store) {
-            note_leak(&self.directory, self.last_leak()?)?;
+            note_leak(&self.directory.join(LAST_LEAK), self.leak_in(LAST_LEAK)?)?;
+        }
+        if certificates.iter().any(|it| it.holder.role() == Role::Controller) {
+            // Credentials that were issued since the last one have the secret of the second after it.
+            let last = self.leak_in(LAST_ROOT_LEAK)?.map(Leak::a_second_later);
+            note_leak(&self.directory.join(LAST_ROOT_LEAK), last)?;
         }
         certificates.iter().try_for_each(|certificate| self.store_in(REVOKED, certificate))?;
         let path = self.directory.join(REVOCATIONS);
@@ -151,13 +161,13 @@ impl AuthorityDirectory {
         Ok(path)
     }
 
-    fn last_leak(&self) -> Result<Option<Leak>> {
-        if !self.directory.join(LAST_LEAK).try_exists()? {
+    fn leak_in(&self, file: &str) -> Result<Option<Leak>> {
+        if !self.directory.join(file).try_exists()? {
             return Ok(None);
         }
-        let instant = read(&self.directory, LAST_LEAK)?.trim().parse::<u64>();
+        let instant = read(&self.directory, file)?.trim().parse::<u64>();
         Ok(Some(Leak(
-            instant.with_context(|| format!("{} is no number", self.directory.join(LAST_LEAK).display()))?,
+            instant.with_context(|| format!("{} is no number", self.directory.join(file).display()))?,
         )))
     }
 
@@ -181,8 +191,8 @@ impl AuthorityDirectory {
     }
 }
 
-fn note_leak(directory: &Path, last: Option<Leak>) -> Result<()> {
-    files::replace(&directory.join(LAST_LEAK), format!("{}\n", Leak::now_after(last).0).as_bytes())
+fn note_leak(file: &Path, last: Option<Leak>) -> Result<()> {
+    files::replace(file, format!("{}\n", Leak::now_after(last).0).as_bytes())
 }
 
 fn store(folder: &Path, certificate: &Issued) -> Result<()> {

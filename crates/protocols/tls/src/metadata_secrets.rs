@@ -23,7 +23,10 @@ const NUMBERED: &str = "WEIR METADATA SECRET";
 const FORMER: &str = "WEIR FORMER METADATA SECRETS";
 /// It has the same for the secret of the last leak's instant.
 const DATED: &str = "WEIR DATED METADATA SECRET";
+/// It has the second after the last revocation of a controller in place of a rank, and then that instant's secret.
+const DATED_ROOT: &str = "WEIR DATED ROOT SECRET";
 const PAST: &str = "WEIR PAST METADATA SECRETS";
+const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 const RANKED_BYTES: usize = 8 + 32;
 /// The low bits of a numbered secret's rank are its number, and the others say when the authority was made.
 const NUMBER_BITS: u32 = 24;
@@ -40,6 +43,10 @@ impl Leak {
     /// It is later than the `last`, whatever the clock says.
     pub fn now_after(last: Option<Self>) -> Self {
         Self(microseconds_now().max(last.map_or(0, |it| it.0.saturating_add(1))))
+    }
+
+    pub fn a_second_later(self) -> Self {
+        Self(self.0.saturating_add(MICROSECONDS_PER_SECOND))
     }
 }
 
@@ -67,6 +74,14 @@ impl Authority {
         to.key += &self.secrets_with(tree.before(microseconds_now()))?;
         let dated = last_leak.and_then(|Leak(at)| Some(ranked(at | DATED_RANK, tree.secret_at(at)?)));
         to.key.extend(dated.map(|it| section(DATED, it)));
+        Ok(())
+    }
+
+    /// Gives a controller's credentials a root key that no controller had which was revoked by that `leak`.
+    pub fn add_root_secret(&self, to: &mut Credentials, Leak(at): Leak) -> Result<(), AuthorityError> {
+        to.key.extend(
+            root_secret_in(self.tree()?, at / MICROSECONDS_PER_SECOND + 1).map(|it| section(DATED_ROOT, it)),
+        );
         Ok(())
     }
 
@@ -122,9 +137,22 @@ pub fn earlier_metadata_secrets(credentials: &Credentials, edition: u64) -> Vec<
 
 /// Returns the secrets from which a cell's root key follows, unless an operator gives one: that of the authority which has issued
 /// a controller's credentials, and then its predecessors'. Credentials from before version 10 have none.
+/// If that authority has revoked a controller, a dated secret comes first, which begins with 8 bytes for its second.
 pub fn root_secrets(credentials: &Credentials) -> Vec<Vec<u8>> {
     let first = secrets_in(&credentials.key, NUMBERED).filter(|(rank, _)| rank % (1 << NUMBER_BITS) == 0);
-    first.map(|(_, secret)| secret).collect()
+    sections_of(&credentials.key, DATED_ROOT).chain(first.map(|(_, secret)| secret)).collect()
+}
+
+/// Returns what yields the dated root secrets of any second before the credentials were issued. So those from a copy of the
+/// authority that knows of no revocation open the cell too.
+pub fn earlier_root_secrets(credentials: &Credentials) -> impl Fn(u64) -> Vec<Vec<u8>> + use<> {
+    let past = Vec::from_iter(sections_of(&credentials.key, PAST).filter_map(|it| Subtree::from_bytes(&it)));
+    move |second| past.iter().filter_map(|&tree| root_secret_in(tree, second)).collect()
+}
+
+fn root_secret_in(tree: Subtree, second: u64) -> Option<Vec<u8>> {
+    let secret = tree.secret_at(second.checked_mul(MICROSECONDS_PER_SECOND)?)?;
+    Some(ranked(second, derive(&secret, DATED_ROOT.as_bytes())))
 }
 
 fn sections_of(key_file: &str, tag: &'static str) -> impl Iterator<Item = Vec<u8>> + use<> {

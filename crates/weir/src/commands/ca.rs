@@ -161,6 +161,9 @@ impl Revoke {
         self.consent.obtain(&format!("revoke {what} for good"))?;
         let list = home.revoke(&to_revoke)?;
         let next = match to_revoke[0].could_read_store() {
+            true if self.role == Role::Controller => {
+                "\nThen renew the credentials of every controller, which replaces the metadata's secret and the default root key."
+            }
             true => {
                 "\nThen renew the credentials of a controller in each cell, which replaces the metadata's secret."
             }

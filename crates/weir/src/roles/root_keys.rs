@@ -51,7 +51,7 @@ pub fn start(host: &Host, paths: Option<&CredentialPaths>, cell: CellId) -> Resu
     let operators_file = paths.directory.join(OPERATORS_FILE);
     let mut sources =
         Sources { operators_file, kept_file, saved: kept.len(), kept, has_had_operators_file: false };
-    let (issued, given) = (issued_to(host), sources.read_given()?);
+    let (issued, given) = (take_in_credentials(host, &mut keys.borrow_mut()), sources.read_given()?);
     sources.supply(&mut keys.borrow_mut(), issued, Some(given));
 
     let (host, refreshed, mut failure) = (host.clone(), keys.clone(), None);
@@ -65,15 +65,30 @@ pub fn start(host: &Host, paths: Option<&CredentialPaths>, cell: CellId) -> Resu
                 tracing::warn!(error, "cannot read or keep the root keys");
             }
             (failure, sources) = (error, visited);
-            sources.supply(&mut refreshed.borrow_mut(), issued_to(&host), given.ok());
+            let issued = take_in_credentials(&host, &mut refreshed.borrow_mut());
+            sources.supply(&mut refreshed.borrow_mut(), issued, given.ok());
             host.sleep(REFRESH_EVERY).await;
         }
     });
     Ok(keys)
 }
 
-fn issued_to(host: &Host) -> Vec<Vec<u8>> {
-    host.tls().map(|tls| weir_tls::root_secrets(&tls.credentials())).unwrap_or_default()
+/// Returns the secrets that the controller has been issued.
+fn take_in_credentials(host: &Host, keys: &mut RootKeys) -> Vec<Vec<u8>> {
+    let Some(credentials) = host.tls().map(|tls| tls.credentials()) else { return Vec::new() };
+    let earlier = weir_tls::earlier_root_secrets(&credentials);
+    keys.set_earlier(move |second| earlier(second).iter().map(|secret| key_of(secret)).collect());
+    weir_tls::root_secrets(&credentials)
+}
+
+/// An authority's secret has 32 bytes, and a dated one has its second before those.
+fn key_of(secret: &[u8]) -> RootKey {
+    match secret.split_first_chunk() {
+        Some((second, material)) if material.len() == 32 => {
+            RootKey::dated(u64::from_be_bytes(*second), material)
+        }
+        _ => RootKey::derived_from(secret),
+    }
 }
 
 impl Sources {
@@ -100,7 +115,7 @@ impl Sources {
     fn supply(&mut self, keys: &mut RootKeys, issued: Vec<Vec<u8>>, given: Option<Given>) {
         let earlier = Vec::from_iter(self.kept.iter().filter(|it| !issued.contains(it)).cloned());
         self.kept = [issued, earlier].concat();
-        let of_authorities = Vec::from_iter(self.kept.iter().map(|secret| RootKey::derived_from(secret)));
+        let of_authorities = Vec::from_iter(self.kept.iter().map(|secret| key_of(secret)));
         let all = match &given {
             Some(Given { keys, wants_own_key: true }) => [&keys[..], &of_authorities].concat(),
             Some(Given { keys, wants_own_key: false }) => [&of_authorities, &keys[..]].concat(),

@@ -12,12 +12,25 @@ use serde::{Deserialize, Serialize};
 pub struct VolumeKey(pub [u8; 32]);
 
 /// Only controllers have this.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RootKey([u8; 32]);
+#[derive(Clone, PartialEq, Eq)]
+pub struct RootKey {
+    secret: [u8; 32],
+    id: KeyId,
+}
 
 /// The name of a key, which follows from it and may be shown to anybody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyId(pub [u8; 8]);
+
+/// The name of a dated root key has this many bits of a hash, and above them the key's second.
+const HASH_BITS_OF_DATED: u32 = 31;
+
+impl KeyId {
+    /// Returns the second of the key, if that is a dated one. No name shows whether it is.
+    pub fn second_if_dated(self) -> u64 {
+        u64::from_be_bytes(self.0) >> HASH_BITS_OF_DATED
+    }
+}
 
 /// A volume's key as it is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,11 +79,19 @@ impl VolumeKey {
 impl RootKey {
     /// Nothing leads back to the `material`, so that may be a secret with other uses. It must be too long to guess.
     pub fn derived_from(material: &[u8]) -> Self {
-        Self(derive(material, &[], "weir root key"))
+        let secret = derive(material, &[], "weir root key");
+        Self { secret, id: KeyId(derive(&secret, &[], "weir root key: name")) }
+    }
+
+    /// Returns a key whose name tells its `second` since 1970, so that whoever has the materials of many can find the right one.
+    pub fn dated(second: u64, material: &[u8]) -> Self {
+        let Self { secret, id } = Self::derived_from(material);
+        let hash = u64::from_be_bytes(id.0) % (1 << HASH_BITS_OF_DATED);
+        Self { secret, id: KeyId((second << HASH_BITS_OF_DATED | hash).to_be_bytes()) }
     }
 
     pub fn id(&self) -> KeyId {
-        KeyId(derive(&self.0, &[], "weir root key: name"))
+        self.id
     }
 
     /// This is AES key wrap (RFC 3394). It needs no nonce, so a store that goes back can repeat none.
@@ -87,7 +108,8 @@ impl RootKey {
     }
 
     fn wrapper(&self) -> AesKek {
-        AesKek::new(&AES_256, &derive::<32>(&self.0, &[], "weir root key: wrap")).expect("it has 256 bits")
+        AesKek::new(&AES_256, &derive::<32>(&self.secret, &[], "weir root key: wrap"))
+            .expect("it has 256 bits")
     }
 }
 

@@ -210,7 +210,7 @@ impl Standby<'_> {
     /// A controller that cannot read every record would take the pieces of the others for garbage.
     fn check_readable(&self) -> Result<(), RecordError> {
         self.trouble.clone().map_or_else(|| self.standby_state.records.check_release(), Err)?;
-        check_roots(&self.standby_state.records, &self.root_keys.borrow())
+        check_roots(&self.standby_state.records, &mut self.root_keys.borrow_mut())
     }
 
     /// Checks how the records fit together, and unwraps their keys. Many are checked on another thread, while this one shows

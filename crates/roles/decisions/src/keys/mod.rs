@@ -44,14 +44,14 @@ pub struct Keys {
 }
 
 /// Fails if the records have a key that these root keys cannot unwrap.
-pub fn check_roots(records: &Records, roots: &RootKeys) -> Result<(), RecordError> {
+pub fn check_roots(records: &Records, roots: &mut RootKeys) -> Result<(), RecordError> {
     let mut needed = records.keys.values().map(|record| record.wrapped.root);
-    needed.find(|&root| roots.get(root).is_none()).map_or(Ok(()), |root| Err(RecordError::NoRootKey(root)))
+    needed.find(|&root| !roots.find(root)).map_or(Ok(()), |root| Err(RecordError::NoRootKey(root)))
 }
 
 impl Keys {
-    pub fn unwrap(records: &Records, roots: RootKeys) -> Result<Self, RecordError> {
-        check_roots(records, &roots)?;
+    pub fn unwrap(records: &Records, mut roots: RootKeys) -> Result<Self, RecordError> {
+        check_roots(records, &mut roots)?;
         let mut keys = Self { roots, ..Self::default() };
         for (&volume, KeyRecord { id, wrapped, .. }) in &records.keys {
             let key = keys.roots.get(wrapped.root).and_then(|root| root.unwrap(wrapped));
@@ -141,9 +141,7 @@ impl Keys {
     }
 
     pub fn set_roots(&mut self, roots: &RootKeys) {
-        if self.roots != *roots {
-            self.roots = roots.clone();
-        }
+        self.roots.follow(roots);
     }
 
     pub fn note_standby(&mut self, now: Instant, name: &str, list: RootKeyList) {

@@ -5,8 +5,8 @@ use std::fs;
 use serde_json::Value;
 
 use super::revocation::await_log;
-use super::sealed_copies::{files_in, home};
-use crate::support::{Cluster, Load, eventually, items, pattern, spec, succeed};
+use super::sealed_copies::{files_in, home, renew};
+use crate::support::{Cluster, Load, credentials_in, eventually, items, pattern, spec, succeed};
 
 fn start(settings: &str) -> Cluster {
     let cluster = Cluster::start(&spec(&format!("tls = true\n{settings}"), &[256; 3]));
@@ -66,6 +66,41 @@ fn an_operators_key_is_replaced_under_load_and_no_controller_starts_without_it()
 
     give(&format!("authority\n{second}"));
     assert_eq!(await_root_key_after(&cluster, &id), authoritys);
+}
+
+#[test]
+fn revoking_a_controller_replaces_the_root_key_and_the_first_day_s_copy_of_the_authority_still_opens_the_data()
+ {
+    let cluster = start("");
+    let [authority, copy, own] = ["ca", "copy", "c0"].map(|it| home(&cluster, it));
+    succeed(std::process::Command::new("cp").arg("-a").args([&authority, &copy]));
+    let mut key = await_root_key_after(&cluster, &Value::Null);
+    let mut stolen = String::new();
+    for name in ["c8", "c9"] {
+        stolen = credentials_in(&cluster.issue("controller", name)).key;
+        succeed(cluster.command(&format!("ca revoke controller {name} --yes --ca")).arg(&authority));
+        renew(&cluster, "c0");
+        key = await_root_key_after(&cluster, &key);
+    }
+
+    cluster.run("down");
+    forget_kept_secrets(&cluster);
+    let own_key = credentials_in(&own).key;
+    let begin = "-----BEGIN WEIR";
+    let mixed = [&own_key[..own_key.find(begin).unwrap()], &stolen[stolen.find(begin).unwrap()..]].concat();
+    fs::write(own.join("client-key.pem"), mixed).unwrap();
+    // It may or may not notice that the controller stops.
+    cluster.command("up --detach c0").output().unwrap();
+    await_log(&cluster, "c0", &format!("needs root key {}", key.as_str().unwrap()));
+
+    cluster.run("down");
+    cluster.erase_stores();
+    [&authority, &own].into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    fs::rename(&copy, &authority).unwrap();
+    renew(&cluster, "c0");
+    cluster.ensure_running();
+    cluster.run("metadata recover");
+    cluster.verify("g0", "disk");
 }
 
 #[test]

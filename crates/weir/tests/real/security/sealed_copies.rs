@@ -59,7 +59,7 @@ pub(super) fn home(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.path("cluster/tls").join(name)
 }
 
-fn renew(cluster: &Cluster, name: &str) {
+pub fn renew(cluster: &Cluster, name: &str) {
     let mut command = cluster.command(&format!("ca issue controller {name} --renew --ca"));
     succeed(command.arg(home(cluster, "ca")).arg("--out").arg(home(cluster, name)));
 }

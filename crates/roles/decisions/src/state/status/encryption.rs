@@ -74,7 +74,7 @@ impl ControllerState {
             warning!(
                 RootKeysDiffer,
                 "The root key stays as it is until the controllers agree on one: {}. Give them all the same file \
-                 root-keys, and credentials from the same authority.",
+                 root-keys, and credentials from the same authority, issued since it last revoked a controller.",
                 Vec::from_iter(lists().map(wish)).join(", ")
             )
         } else {
