@@ -622,6 +622,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A snapshot made a nearly full cell refuse every overwrite (H9)](bugs/snapshot-freezes-garbage.md)
 - [An unfinished clone left its snapshot for ever](bugs/snapshot-of-an-unfinished-clone.md)
 - [A very sparse volume stopped the overwrites of a full cell (P20)](bugs/sparse-volume-on-a-full-cell.md)
+- [A spindle that went back with no error counted as whole](bugs/spindle-went-back-unnoticed.md)
 - [A gateway's stale version deposed every leader](bugs/stale-gate-deposes-every-leader.md)
 - [After a failover, old data could not be read in a later outage](bugs/stale-layouts.md)
 - [Stale summaries counted as live for good](bugs/stale-summaries.md)

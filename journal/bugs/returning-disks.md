@@ -32,7 +32,7 @@ Each disk gets one read of 8 KiB every 5 s. After a failure, reads wait for thre
 
 ## What remains
 
-A disk that goes back without any error is found only by checksums, as lost writes are. Flash with the right label passes if its landmark lies on a bad sector.
+A disk that goes back without any error was found only by checksums, as lost writes are. Spindles [are now watched](spindle-went-back-unnoticed.md). Flash with the right label passes if its landmark lies on a bad sector.
 
 ## A hurried addition was refused although it worked
 

@@ -40,6 +40,15 @@ impl TableCursor {
         let covered_sequence = table.covered_sequence();
         Self { generation: table.generation, area: table.area, covered_sequence, ..Self::default() }
     }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Makes the next checkpoint a snapshot.
+    pub fn distrust(&mut self) {
+        self.end_bytes = None;
+    }
 }
 
 /// The digest of a range of pages is the sum of those of its parts.

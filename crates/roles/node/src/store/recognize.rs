@@ -1,9 +1,10 @@
 //! Finds out whether a device is still the disk that the catalog describes.
 //!
 //! An open device is no identity: what answers after a failure may be empty, somebody else's, or an older state of the
-//! same disk. The label tells which disk it is, and its [`Landmark`](crate::format::Landmark) that it is no older.
+//! same disk. The label tells which disk it is, and its [`Landmark`] that it is no older.
 
 use std::io;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,8 +15,8 @@ use weir_wire::node::Class;
 use super::Store;
 use super::disk::Disk;
 use super::recover::{read_label, read_table, read_what_is_left};
-use crate::catalog::records_in;
-use crate::format::{Frames, Label, SpindleGeometry};
+use crate::catalog::{Piece, records_in};
+use crate::format::{Frames, Label, Landmark, SpindleGeometry};
 
 /// A disk can also be exchanged or erased between two requests, with no error. Writes [look](Device::expect_label) sooner.
 const LABEL_READ_EVERY: Duration = Duration::from_secs(5);
@@ -80,6 +81,44 @@ impl Store {
         }
     }
 
+    /// Notices a spindle that has gone back in time with no error. Each look is for the landmark that was the latest one
+    /// a turn ago, since the table may have been added to after the spindle went back.
+    pub(super) async fn watch_landmark(self: Rc<Self>, disk: Rc<Disk>) {
+        let mut unreadable = None;
+        loop {
+            let (generation, landmark) = (disk.table.lock().await.generation(), disk.landmark.get());
+            self.host.sleep(LABEL_READ_EVERY).await;
+            let landmark = landmark.filter(|it| Some(it.offset) != unreadable && disk.permit().is_ok());
+            let Some((device, landmark)) = disk.device.as_ref().zip(landmark) else { continue };
+            match has(device, landmark).await {
+                // A bad sector may take seconds to fail.
+                Ok(None) => unreadable = Some(landmark.offset),
+                // The next generation but one takes the same area.
+                Ok(Some(false)) if disk.table.lock().await.generation() < generation + 2 => {
+                    self.examine_old_spindle(&disk, device).await
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn examine_old_spindle(&self, disk: &Disk, device: &Device) {
+        // Another disk is a matter for the label's watch.
+        if !self.has_label(disk, device).await.is_ok_and(|it| it) {
+            return;
+        }
+        tracing::warn!(
+            disk = disk.path,
+            "a spindle lacks a write that it has had, and its pieces are checked"
+        );
+        while self.verify_last_slots(disk, Class::Scrub, |_, _| true).await.is_err() {
+            self.host.sleep(LABEL_READ_EVERY).await;
+        }
+        disk.table.lock().await.distrust();
+        // The device remembers a failure, and the next checkpoint is a snapshot too.
+        let _ = self.checkpoint(disk, Class::Destage).await;
+    }
+
     async fn has_label(&self, disk: &Disk, device: &Device) -> io::Result<bool> {
         let label = read_label(device).await.map_err(io::Error::other)?;
         Ok(label.is_some_and(|label| (label.node, label.device) == (self.disk, disk.id)))
@@ -97,13 +136,24 @@ impl Store {
             Some(true) => None,
             _ => Some(records_in(read_table(device, Frames(disk.id), geometry).await.unwrap_or_default())),
         };
+        let is_unproven = |id, piece: &Piece| match &in_table {
+            None => self.catalog.borrow().unsaved.is_dirty(id, disk.id),
+            Some(records) => records.get(&id).is_none_or(|(_, it)| *it != piece.record(id, false)),
+        };
+        self.verify_last_slots(disk, Class::Client, is_unproven).await
+    }
+
+    async fn verify_last_slots(
+        &self,
+        disk: &Disk,
+        class: Class,
+        is_unproven: impl Fn(PieceId, &Piece) -> bool,
+    ) -> io::Result<()> {
         let last_slots: Vec<(PieceId, u32)> = {
             let catalog = self.catalog.borrow();
-            let unproven = catalog.pieces_on(disk.id).filter(|&(id, piece)| match &in_table {
-                None => catalog.unsaved.is_dirty(id, disk.id),
-                Some(records) => records.get(&id).is_none_or(|(_, it)| *it != piece.record(id, false)),
-            });
-            unproven
+            catalog
+                .pieces_on(disk.id)
+                .filter(|&(id, piece)| is_unproven(id, piece))
                 .filter(|(id, piece)| piece.has_record() && !catalog.damaged().contains(id))
                 .filter_map(|(id, piece)| {
                     let on_spindle = catalog.backlog.range_of(id).map_or(piece.destaged, |tail| tail.start);
@@ -111,7 +161,7 @@ impl Store {
                 })
                 .collect()
         };
-        let checks = stream::iter(last_slots).map(|(id, at)| self.verify(id, at..at + 1, Class::Client));
+        let checks = stream::iter(last_slots).map(|(id, at)| self.verify(id, at..at + 1, class));
         let checked = checks.buffer_unordered(READS_AT_ONCE).try_for_each(async |_| Ok(())).await;
         checked.map_err(|_| io::Error::other("its pieces cannot be read"))
     }
@@ -120,6 +170,10 @@ impl Store {
 /// Returns None if the disk has none, or it lies on a bad sector.
 async fn has_landmark(disk: &Disk, device: &Device) -> io::Result<Option<bool>> {
     let Some(landmark) = disk.landmark.get() else { return Ok(None) };
+    has(device, landmark).await
+}
+
+async fn has(device: &Device, landmark: Landmark) -> io::Result<Option<bool>> {
     let page = read_what_is_left(device, landmark.offset, PAGE_BYTES).await?;
     let is_readable = page.bad.first().is_none_or(|bad| bad.start > landmark.offset);
     Ok(is_readable.then(|| landmark.begins(&page.bytes)))

@@ -85,6 +85,27 @@ fn the_pieces_that_an_old_spindle_lacks_are_reported_before_anybody_reads_them()
 }
 
 #[test]
+fn the_pieces_that_a_spindle_loses_by_going_back_with_no_error_are_reported_before_anybody_reads_them() {
+    for (is_busy, moment) in [false, true].into_iter().flat_map(|it| (0..5).map(move |moment| (it, moment))) {
+        let mut rig = Rig::small(1);
+        (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+        let old = rig.drives(SPINDLE)[0].image();
+        (9..18).for_each(|piece| rig.put(piece, 10).unwrap());
+        rig.world.run_for((15 + moment) * SECOND);
+        rig.drives(SPINDLE)[0].revive_with(&old);
+        for piece in 18..30 {
+            is_busy.then(|| rig.put(piece, 1).unwrap());
+            rig.world.run_for(SECOND);
+        }
+        let reported = rig.next_heartbeat().damaged;
+        assert_eq!(reported.len(), 3, "busy: {is_busy}, at {moment}");
+        assert_eq!(reported, Vec::from_iter((0..18).filter(|&it| rig.read(it, 0..10).is_err()).map(PieceId)));
+        rig.restart();
+        (18..30).filter(|_| is_busy).for_each(|piece| rig.read(piece, 0..1).unwrap());
+    }
+}
+
+#[test]
 fn a_node_whose_flash_returns_old_does_not_vouch_for_a_short_copy() {
     for prefix in [FLASH, ""] {
         let mut rig = Rig::small(1);
