@@ -16,4 +16,7 @@ If it finds more lost than before, the present layout is kept as a former one to
 
 **The test** is `a_stripe_that_was_salvaged_without_enough_nodes_comes_back_from_its_former_pieces`. Without the fix, its read waits for good.
 
-**What is left.** An extent that version 10 has squeezed also needs its bitmap from the present layout. And an unwritten piece gives no redundancy when its node returns, until it has been repaired.
+An extent that version 10 had squeezed still needed its bitmap from the present layout, which a reading of the journal at 7384e329 listed. The job now takes it from a former layout of the same shape, since no two bitmaps of an extent have that.
+It costs nothing. The test is `such_a_stripe_comes_back_although_it_was_squeezed_and_only_its_former_pieces_have_the_bitmap`.
+
+**What is left.** An unwritten piece gives no redundancy when its node returns, until it has been repaired.

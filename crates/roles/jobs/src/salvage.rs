@@ -5,8 +5,8 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use weir_core::SlotBitmap;
 use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::{BitmapShape, SlotBitmap};
 use weir_wire::node::{Build, JobError, Remnant, Salvage, Source};
 use weir_wire::types::lost_slots::LostSlots;
 
@@ -29,6 +29,12 @@ struct Numbered<'a> {
     bitmap: Option<SlotBitmap>,
 }
 
+fn reader_of<'a>(shared: &'a Shared, build: &Build, source: &'a Source, remnant: &'a Remnant) -> Reader<'a> {
+    Reader::new(shared, source, build.class)
+        .with_cross_check(build.cross_check.get().copied())
+        .marking_losses(&remnant.absent)
+}
+
 impl<'a> Numbered<'a> {
     /// Returns `None` if the source's bitmap is lost, and so is any twin.
     async fn open(
@@ -37,9 +43,7 @@ impl<'a> Numbered<'a> {
         source: &'a Source,
         remnant: &'a Remnant,
     ) -> Result<Option<Self>, JobError> {
-        let reader = Reader::new(shared, source, build.class)
-            .with_cross_check(build.cross_check.get().copied())
-            .marking_losses(&remnant.absent);
+        let reader = reader_of(shared, build, source, remnant);
         let Some(original_slots) = remnant.squeezed_from else {
             return Ok(Some(Self { reader, slots: source.slots, bitmap: None }));
         };
@@ -65,11 +69,22 @@ impl<'a> Numbered<'a> {
 impl<'a> Salvager<'a> {
     pub async fn open(shared: &'a Shared, build: &'a Build, salvage: &'a Salvage) -> Result<Self, JobError> {
         let present = Numbered::open(shared, build, &build.source, &salvage.present).await?;
-        let (present, slots) = (present.ok_or(JobError::Unreadable { at: 0 })?, build.source.slots);
-        let mut formers = Vec::new();
+        let (mut formers, slots) = (Vec::new(), build.source.slots);
         for (source, remnant) in &salvage.formers {
             formers.extend(Numbered::open(shared, build, source, remnant).await?);
         }
+        // No two bitmaps of an extent have the same shape, and one that follows a twin has a twin too.
+        let borrowed = || {
+            let shape = BitmapShape {
+                original_slots: salvage.present.squeezed_from?,
+                stored_slots: slots,
+                has_twin: true,
+            };
+            let bitmap = formers.iter().filter_map(|it| it.bitmap.as_ref()).find(|it| it.shape() == shape)?;
+            let reader = reader_of(shared, build, &build.source, &salvage.present);
+            Some(Numbered { reader, slots, bitmap: Some(bitmap.clone()) })
+        };
+        let present = present.or_else(borrowed).ok_or(JobError::Unreadable { at: 0 })?;
         let numbers = match &present.bitmap {
             Some(bitmap) => bitmap.numbers().collect(),
             None => (0..slots).map(Some).collect(),

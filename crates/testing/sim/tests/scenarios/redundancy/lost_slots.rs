@@ -309,6 +309,19 @@ fn a_lost_slot_that_is_garbage_costs_nothing_and_does_not_stop_its_extent_from_b
 }
 
 #[test]
+#[should_panic(expected = "a live block is lost")]
+fn a_rotten_slot_of_garbage_in_a_stripe_does_not_make_one_dead_node_cost_a_block() {
+    let (cluster, policy) = (cell(false), Policy::with_usual_stripe(2).unwrap());
+    let mut disk = settled(&cluster, policy);
+    let before = disk.clone();
+    disk.write(0..1);
+    cluster.close_volumes();
+    damage(&cluster, &before, policy);
+    until_whole(&cluster);
+    assert_eq!(disk.unreadable(), NONE, "a live block is lost");
+}
+
+#[test]
 fn a_lost_block_keeps_its_extent_from_being_cleaned_only_while_it_may_come_back() {
     for returns in [true, false] {
         let cluster = cell(false);
@@ -507,29 +520,50 @@ fn a_stripe_with_a_lost_slot_is_narrowed_when_too_few_domains_are_left() {
 }
 
 /// There is a target for only one of the two absent pieces, so the salvage leaves a piece of its new layout unwritten.
+fn check_comes_back_after_a_salvage_without_enough_nodes(cluster: &Cluster, disk: &Ledger, policy: Policy) {
+    let (before, away) = (cluster.first_extent_nodes(), damage(cluster, disk, policy));
+    // The stripe would be narrowed a moment later.
+    for _ in (0..30_000).take_while(|_| cluster.first_extent_nodes() == before) {
+        cluster.world.run_for(SECOND / 1000);
+    }
+    let after = cluster.first_extent_nodes();
+    assert_eq!(after.iter().filter(|node| away.contains(node)).count(), 1, "{before:?} has become {after:?}");
+
+    [before[0], before[3]].into_iter().for_each(|node| cluster.process(Node(node)).crash());
+    away.iter().for_each(|&node| cluster.ensure_running(Node(node)));
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(disk.unreadable(), NONE);
+    until_whole(cluster);
+}
+
 #[test]
 fn a_stripe_that_was_salvaged_without_enough_nodes_comes_back_from_its_former_pieces() {
     for checks_jobs in [false, true] {
         let cluster = Cluster::new(1, Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(7) });
         let policy = Policy::with_usual_stripe(3).unwrap();
-        let disk = settled(&cluster, policy);
-        let (before, away) = (cluster.first_extent_nodes(), damage(&cluster, &disk, policy));
-        // The stripe would be narrowed a moment later.
-        for _ in (0..30_000).take_while(|_| cluster.first_extent_nodes() == before) {
-            cluster.world.run_for(SECOND / 1000);
-        }
-        let after = cluster.first_extent_nodes();
-        assert_eq!(
-            after.iter().filter(|node| away.contains(node)).count(),
-            1,
-            "{before:?} has become {after:?}"
-        );
+        check_comes_back_after_a_salvage_without_enough_nodes(&cluster, &settled(&cluster, policy), policy);
+    }
+}
 
-        [before[0], before[3]].into_iter().for_each(|node| cluster.process(Node(node)).crash());
-        away.iter().for_each(|&node| cluster.ensure_running(Node(node)));
-        cluster.world.run_for(60 * SECOND);
-        assert_eq!(disk.unreadable(), NONE);
-        until_whole(&cluster);
+#[test]
+fn such_a_stripe_comes_back_although_it_was_squeezed_and_only_its_former_pieces_have_the_bitmap() {
+    for checks_jobs in [false, true] {
+        let cluster =
+            Cluster::before_upgrade(1, Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(7) });
+        let policy = Policy::with_usual_stripe(3).unwrap();
+        let volume = cluster.create_volume("disk", BLOCKS as u32, policy, false);
+        let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
+        disk.write(0..BLOCKS);
+        let first = cluster.snapshot(&volume, "first");
+        disk.trim(BLOCKS / 2..BLOCKS);
+        cluster.snapshot(&volume, "second");
+        cluster.close_volumes();
+        cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 6);
+        cluster.delete_snapshot(&first);
+        squeeze_blocks(&cluster, "disk@second", true, BLOCKS as u32, |slot| slot < BLOCKS as u32 / 2);
+        cluster.close_volumes();
+        cluster.world.run_for(30 * SECOND);
+        check_comes_back_after_a_salvage_without_enough_nodes(&cluster, &disk, policy);
     }
 }
 
