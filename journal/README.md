@@ -214,7 +214,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [takeover-model](takeover-model.md): every ordering of sealing, fencing and takeover
 - [tests-replaced-for-0.5.0](tests-replaced-for-0.5.0.md): whether the tests that changed after 0.4.0 are as strict as they were
 - [tests-that-guard](tests-that-guard.md): rules that no test guarded, and tests that held only for their own seed
-- [what-cannot-be-fixed](what-cannot-be-fixed.md): the cases of lost data and wrong answers that no design avoids, each with its argument
+- [what-cannot-be-fixed](what-cannot-be-fixed.md): the cases of lost data and wrong answers that are left, each with its argument
 
 ## Bugs
 

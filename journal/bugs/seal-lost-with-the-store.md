@@ -113,4 +113,4 @@ That holds for a lookup or a grant that was asked for since. It holds for news i
 | The gateway looks the volume up when it is shown a lower revision | A lookup counts as a client, and so can refuse a deletion. The first client would still be dropped |
 | A new call for the record | A controller of 0.3.0 ends the connection for it |
 
-**What is left.** An NVMe host misses a growth until it connects again, if the store is lost within a second of the changes, and the volume grows before that gateway has reached the next leader.
+An NVMe host still missed a growth if the store was lost within a second of the changes, and the volume grew before that gateway had reached the next leader. A gateway [now takes a larger size from any record](growth-after-lost-changes.md).

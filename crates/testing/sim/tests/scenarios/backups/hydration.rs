@@ -9,7 +9,7 @@ use weir_core::CellId;
 use weir_nbd::{ClientError, Errno};
 use weir_sim::Machine::{self, Controller, Gateway, Mover};
 use weir_sim::Shape;
-use weir_sim::backups::{Disk, Site};
+use weir_sim::backups::{Disk, Made, Site};
 use weir_wire::{ErrorCode, WarningCode};
 
 use super::{MIB, back_up, paths_with, with_disk, write};
@@ -49,14 +49,19 @@ fn use_in_first_sections(site: &Site, disk: &Disk, requests: usize) {
 
 /// The volume stays unfinished, since the bucket lacks its last section. Returns that object too.
 fn unfinished(site: &Site, source: &Disk) -> (Disk, Shipment, (String, Bytes)) {
+    let (disk, (_, shipment), object) = unfinished_with_backup(site, source);
+    (disk, shipment, object)
+}
+
+fn unfinished_with_backup(site: &Site, source: &Disk) -> (Disk, (Made, Shipment), (String, Bytes)) {
     write(site, source, 33 * MIB, 8192);
-    let backup = back_up(site, source).name;
+    let made = back_up(site, source);
     let path = paths_with(site, "/2-").remove(0);
     let pack = site.cluster.bucket.objects()[&path].clone();
     site.cluster.bucket.tamper(&path, None);
-    let (disk, shipment) = restore(site, source, &backup, "new");
+    let (disk, shipment) = restore(site, source, &made.name, "new");
     assert_eq!(end_of(site, &shipment), Err(ErrorCode::BackupDamaged));
-    (disk, shipment, (path, pack))
+    (disk, (made, shipment), (path, pack))
 }
 
 #[test]
@@ -424,6 +429,32 @@ fn a_source_that_could_change_or_is_no_raw_disk_is_refused_and_leaves_no_volume(
         assert!(why.code == code && why.message.contains(words), "{url}: {why}");
     }
     assert_eq!(site.cluster.volumes().len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "what had been fetched gives errors")]
+fn a_volume_whose_hydration_is_forgotten_with_the_metadata_outlasts_its_backup() {
+    let (site, source) = with_disk(1);
+    let (Site { cluster, client }, (disk, (made, _), (path, pack))) =
+        (&site, unfinished_with_backup(&site, &source));
+    let store = cluster.stores[0].image();
+    // The rest goes to an extent that the image does not know.
+    cluster.close_volumes();
+    cluster.bucket.tamper(&path, Some(pack));
+    cluster.restart(Mover(0));
+    await_whole(&site, &disk);
+    cluster.world.run_for(30 * SECOND);
+    cluster.wait("a deletion", site.delete(&made));
+    cluster.wait_until("the packs to go", || paths_with(&site, "/packs/").is_empty());
+
+    cluster.black_out();
+    cluster.stores[0].replace(store);
+    cluster.restore_cell_from_itself(0);
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    let volume = cluster.wait("a report", client.volume(&"new".into())).unwrap();
+    cluster.wait("an acceptance", client.accept_loss(&client.new_request(), &volume)).unwrap();
+    read(&site, "new", 33 * MIB).expect("what had been fetched gives errors");
 }
 
 #[test]

@@ -483,10 +483,9 @@ fn recorders_that_were_left_out_validate_no_older_store_by_themselves() {
 }
 
 /// The same with a command in place of the write, and with 3 copies, so that the two cannot have had all copies of a write.
-#[test]
-fn recorders_that_were_left_out_while_they_were_frozen_forget_no_command() {
+fn assert_forgets_no_command_after(mishap: fn(&Cluster, Machine)) {
     let (cluster, _client) = written(1, 3);
-    (0..3).for_each(|node| cluster.process(Node(node)).pause());
+    (0..3).for_each(|node| mishap(&cluster, Node(node)));
     cluster.world.run_for(15 * SECOND);
     let (store, remembered) = (cluster.stores[0].image(), cluster.controllers_disks().clone());
     assert_eq!(recover(&cluster, &[0, 1]), Recovery::Whole);
@@ -503,6 +502,38 @@ fn recorders_that_were_left_out_while_they_were_frozen_forget_no_command() {
     cluster.heal();
     cluster.world.run_for(20 * SECOND);
     assert_eq!(cluster.volumes().len(), 2);
+}
+
+#[test]
+fn recorders_that_were_left_out_while_they_were_frozen_forget_no_command() {
+    assert_forgets_no_command_after(|cluster, node| cluster.process(node).pause());
+}
+
+#[test]
+#[should_panic(expected = "a volume is denied")]
+fn recorders_that_were_left_out_while_they_were_cut_off_forget_no_command() {
+    assert_forgets_no_command_after(crate::cut_off);
+}
+
+/// In one run every disk goes back. In the other, the node that would know better stays away, and an operator goes on without it.
+#[test]
+#[should_panic(expected = "older bytes are served in 2 of 2 runs")]
+fn no_older_bytes_are_served_if_all_that_answers_has_gone_back() {
+    let serves_older_bytes = |late: &&[usize]| {
+        let (cluster, client) = written(1, 2);
+        let (store, disks) = (cluster.stores[0].image(), [0, 1, 2, 3, 4].map(|node| cluster.image_of(node)));
+        let remembered = cluster.controllers_disks().clone();
+        write(&cluster, &client, NEW);
+        cluster.black_out();
+        cluster.stores[0].replace(store);
+        *cluster.controllers_disks() = remembered;
+        (0..5).filter(|node| !late.contains(node)).for_each(|node| cluster.roll_back(node, &disks[node]));
+        cluster.heal_but_for(late);
+        late.iter().for_each(|_| cluster.go_on());
+        first_byte(&cluster) == Some(OLD)
+    };
+    let count = [&[][..], &[4]].into_iter().filter(serves_older_bytes).count();
+    assert_eq!(count, 0, "older bytes are served in {count} of 2 runs");
 }
 
 #[test]

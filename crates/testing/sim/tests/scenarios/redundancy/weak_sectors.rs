@@ -63,6 +63,22 @@ fn it_is_read_once_more_before_a_drain_drops_it() {
 }
 
 #[test]
+#[should_panic(expected = "the block stays lost")]
+fn a_sector_that_recovers_after_a_drain_gives_its_block_back() {
+    let cluster = super::lost_slots::cell(false);
+    let (disk, nodes) = (settled(&cluster, crate::copies(2)), cluster.first_extent_nodes());
+    disk.rot_as(Rot::BadSector, nodes[0], 0);
+    cluster.process(Node(nodes[1])).crash();
+    until_whole(&cluster);
+    cluster.ask(&DrainNode { name: Node(nodes[0]).to_string() }).unwrap();
+    cluster.world.run_for(330 * SECOND);
+    recover(&cluster, nodes[0]);
+    cluster.scrub();
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(disk.lost(), NONE, "the block stays lost");
+}
+
+#[test]
 fn it_is_read_once_more_when_the_dead_nodes_are_given_up() {
     comes_back_after(|cluster, _, dead| {
         dead.iter().for_each(|&node| give_up(cluster, node));

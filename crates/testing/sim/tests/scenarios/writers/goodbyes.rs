@@ -353,6 +353,12 @@ fn a_guest_that_connects_while_no_disk_takes_writes_outlasts_a_blackout_that_era
     }
 }
 
+#[test]
+#[should_panic(expected = "the disk was rolled back under its guest")]
+fn such_a_guest_outlasts_the_controller_s_state_too() {
+    assert_is_in_use(&after_losing_all_that_nodes_knew_of_a_guest(1, true));
+}
+
 /// The gateway repeats the use until it hears that it has been saved.
 #[test]
 fn an_eviction_ends_for_good_a_use_that_could_not_be_saved() {
