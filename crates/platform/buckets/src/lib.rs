@@ -3,7 +3,9 @@
 //! It may touch the network and files, on threads of its own, and sees no key but S3's.
 
 mod folder;
+mod patience;
 mod running;
+mod transport;
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -25,24 +27,26 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use weir_host::bucket::{AccessKey, Address, Bucket, BucketError, Object, OpenBucket, Part, Pending};
 
 use crate::folder::Folders;
+use crate::patience::{Patience, Silence};
 use crate::running::Running;
+use crate::transport::Transport;
 
 const THREADS: usize = 2;
 /// Folders that hang keep their threads, and must leave some for the others.
 const MOST_WAITING_THREADS: usize = 4096;
-/// Nothing is sent back while a pack goes up, and this lets eight of them share a link of 10 Mbit/s.
+/// A request may stand still for this long at a server that answers others.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// After these a shipment says why it is held up, and is tried again from where it was.
 const RETRIES: usize = 5;
 
-/// Starts the threads that all buckets share. A request that takes longer than `timeout` is made again.
+/// Starts the threads that all buckets share. A request that stands still for `timeout` is made again.
 pub fn opener(timeout: Duration) -> std::io::Result<OpenBucket> {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(THREADS).max_blocking_threads(MOST_WAITING_THREADS);
     let runtime = builder.thread_name("buckets").enable_all().build()?;
     // A runtime must not be dropped within another, and a process needs this one until it ends.
     let runtime: &Runtime = Box::leak(Box::new(runtime));
-    let folders = Folders::new(runtime.handle().clone(), timeout);
+    let folders = Folders::new(runtime.handle().clone(), Patience { timeout });
     Ok(Rc::new(move |address| {
         if let Address::Folder(path) = address {
             return Ok(Rc::new(folders.at(path)));
@@ -54,22 +58,18 @@ pub fn opener(timeout: Duration) -> std::io::Result<OpenBucket> {
 }
 
 fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Error> {
-    let options = |url: &str| {
-        let is_plain = url.starts_with("http://");
-        ClientOptions::new()
-            .with_timeout(timeout)
-            .with_allow_http(is_plain)
-            .with_no_system_certificates(is_plain)
+    let transport = |url: &str| {
+        let unusable = |why: reqwest::Error| Error::Generic { store: "HTTP", source: why.into() };
+        Transport::to(url, matches!(address, Address::Web(_)), Patience { timeout }).map_err(unusable)
     };
+    let options = |url: &str| ClientOptions::new().with_allow_http(url.starts_with("http://"));
     let retry = RetryConfig { max_retries: RETRIES, retry_timeout: 2 * timeout, ..Default::default() };
     let (bucket, prefix, endpoint, region, AccessKey { id, secret }) = match address {
         Address::Folder(_) => return Err(Error::NotSupported { source: "a folder has no server".into() }),
         Address::Web(url) => {
-            let builder = HttpBuilder::new().with_url(url).with_retry(retry);
-            let build = |options| builder.clone().with_client_options(options).build();
-            // A plain server may redirect to one with TLS, but must also work on a machine that has no authorities.
-            let trusting = build(options(url).with_no_system_certificates(false));
-            return Ok(Arc::new(trusting.or_else(|_| build(options(url)))?));
+            let builder =
+                HttpBuilder::new().with_url(url).with_retry(retry).with_client_options(options(url));
+            return Ok(Arc::new(builder.with_http_connector(transport(url)?).build()?));
         }
         Address::S3 { bucket, prefix, endpoint, region, access } => {
             (bucket, prefix, endpoint, region, access)
@@ -84,6 +84,7 @@ fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Er
         .with_region(region)
         .with_disable_bulk_delete(true)
         .with_client_options(options(endpoint.as_deref().unwrap_or_default()))
+        .with_http_connector(transport(endpoint.as_deref().unwrap_or_default())?)
         .with_retry(retry);
     if let Some(endpoint) = endpoint {
         builder = builder.with_endpoint(endpoint);
@@ -179,6 +180,7 @@ impl Bucket for Store {
             {
                 Ok(found) => Ok(part(found.meta.clone(), found.bytes().await?)),
                 Err(why) if is_absent(&why, is_s3) => Ok(None),
+                Err(why) if causes(&why).any(|it| it.is::<Silence>()) => Err(why),
                 Err(why) => match store.head(&path).await {
                     Ok(meta) if meta.size <= range.start => Ok(part(meta, Bytes::new())),
                     _ => Err(why),

@@ -28,7 +28,6 @@ fn take_upload_slowly(stream: &TcpStream, taken_bytes: &AtomicU64) -> io::Result
 }
 
 #[test]
-#[should_panic(expected = "an upload that keeps moving has timed out")]
 fn an_upload_that_keeps_moving_does_not_time_out() {
     let (listener, taken_bytes) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicU64>::default());
     let address = Address::S3 {
