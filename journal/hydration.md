@@ -15,7 +15,7 @@ A restored volume could not be opened until it was whole. At 200 MiB/s that keep
 So a supply is logged only into holes, under their exclusive lock, as flattening does it. It changes nothing that a client can see, and may be late or repeated. No mover is fenced.
 The owner remembers the chunks of 1 MiB whose holes it knows to be zeros. A new owner knows none, and asks again for those that a guest reads.
 
-An aligned write waits for nothing. One that covers a part of a block waits for that block's chunk. Block status calls everything allocated, or a copying program would take holes for zeros.
+A write waits for nothing, [even of a part of a block](bugs/guests-waited-behind-an-import.md#a-write-of-a-part-of-a-block). Block status calls everything allocated, or a copying program would take holes for zeros.
 An ordinary volume pays one test of a null pointer for each batch of reads, and one for each request that takes the general path.
 
 ## Who fetches
@@ -44,7 +44,7 @@ At first that last deletion always swept the family, so a restore removed the pa
 An import [knows its source by its contents](knowing-a-source.md). At first it went by the size and the tag.
 Only an operator may give a URL, since a mover would read its own key for anybody else.
 
-[The model](../crates/testing/model/src/hydration.rs) follows one block, and finds each of five planted flaws. Two of those are about the end: it is hidden until the recorders have it, and the cursor goes back to the start after an accepted loss.
+[The model](../crates/testing/model/src/hydration.rs) follows one block, and finds each of seven planted flaws. Two of those are about the end: it is hidden until the recorders have it, and the cursor goes back to the start after an accepted loss.
 
 ## Figures
 

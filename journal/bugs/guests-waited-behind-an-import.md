@@ -1,4 +1,4 @@
-# A guest's reads waited behind its import, and a small write waits for the mover
+# A guest's reads waited behind its import, and a small write waited for the mover
 
 **Found by** two independent tests at 7384e329, of assumptions about outside things and of clients.
 
@@ -14,7 +14,13 @@
 
 **Test.** `a_guest_s_read_waits_behind_only_a_few_chunks_of_an_export`.
 
-## Open: a write of a part of a block
+## A write of a part of a block
 
-It waits while no mover runs, since the rest of its block must be fetched first. Logging it as a fragment would need a map that says which of a block's sectors stand for the source's, and every reader of fragments would have to learn that. It was not tried.
-`a_write_of_one_sector_needs_no_mover` is expected to fail.
+**How it showed.** A write of one sector had no answer while no mover ran, since the rest of its block was fetched first.
+
+**The fix.** It is logged as a fragment, as on any volume. A fragment over a hole lies over the source's block, so no format changes. A supply is logged with the fragments on it, and no hole is filled out until its chunk is known to be zeros.
+The model has both rules, and finds a planted flaw in each. A gateway of 0.4.0 would take the rest of such a block for zeros, so this begins with version 12.
+
+**The cost.** Such fragments stay in memory until their chunk comes. Once a volume has used up its room for fragments, or its cell is nearly full, a write of a part of a block still waits.
+
+**Tests.** `a_write_of_one_sector_needs_no_mover` failed before. The two tests after it have the limit and the upgrade.

@@ -1,7 +1,7 @@
 //! Every interleaving of one block of a hydrating volume with its guest, its movers, its owners and its controller.
 //!
 //! It follows `engine/volume/hydration` and `decisions/state/shipping/hydration`. The source's block is not zeros. A supply may arrive
-//! at any time and any number of times, also after the end.
+//! at any time and any number of times, also after the end. A write of a part of the block leaves a fragment, which lies over the rest.
 
 use stateright::{Model, Property};
 
@@ -15,6 +15,8 @@ pub enum Flaw {
     SuppliesAfterTheEnd,
     KeepsTheCursorAfterALoss,
     ShowsAnUnsavedEnd,
+    SuppliesWithoutTheFragment,
+    FillsOutAHoleWithZeros,
 }
 
 #[derive(Clone, Copy)]
@@ -34,6 +36,10 @@ pub struct State {
     /// `None` is a hole.
     mapped: Option<Bytes>,
     expected: Bytes,
+    /// The written part is either in a fragment, or in the mapped block.
+    has_fragment: bool,
+    is_part_mapped: bool,
+    is_part_expected: bool,
     /// These three are the owner's memory. A supply has found a hole, and has yet to be logged.
     is_logging: bool,
     is_supplied: bool,
@@ -46,6 +52,8 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Write,
+    WritePart,
+    FillOut,
     Trim,
     Supply,
     Log,
@@ -69,11 +77,21 @@ impl Hydration {
         let is_unlocked = !it.is_logging || self.has(Flaw::SuppliesWithoutTheLock);
         let is_shown = !it.has_ended || it.is_end_saved || self.has(Flaw::ShowsAnUnsavedEnd);
         match action {
-            Action::Write if is_unlocked => (it.mapped, it.expected) = (Some(Bytes::Written), Bytes::Written),
+            Action::Write if is_unlocked => {
+                (it.mapped, it.expected) = (Some(Bytes::Written), Bytes::Written);
+                (it.has_fragment, it.is_part_mapped, it.is_part_expected) = Default::default();
+            }
+            Action::WritePart if is_unlocked => (it.has_fragment, it.is_part_expected) = (true, true),
+            Action::FillOut if is_unlocked && it.has_fragment => {
+                let is_zeros = !it.owner_hydrates || it.is_supplied || self.has(Flaw::FillsOutAHoleWithZeros);
+                it.mapped = Some(it.mapped.or(is_zeros.then_some(Bytes::Zeros))?);
+                (it.has_fragment, it.is_part_mapped) = (false, true);
+            }
             Action::Trim if is_unlocked => {
                 let makes_hole =
                     !it.owner_hydrates || it.is_supplied && self.has(Flaw::TrimsMakeHolesOnceSupplied);
                 (it.mapped, it.expected) = (Some(Bytes::Zeros).filter(|_| !makes_hole), Bytes::Zeros);
+                (it.has_fragment, it.is_part_mapped, it.is_part_expected) = Default::default();
             }
             Action::Supply
                 if !it.is_logging && (it.owner_hydrates || self.has(Flaw::SuppliesAfterTheEnd)) =>
@@ -82,7 +100,9 @@ impl Hydration {
                 it.is_supplied |= !it.is_logging;
             }
             Action::Log if it.is_logging => {
-                (it.mapped, it.is_logging, it.is_supplied) = (Some(Bytes::Source), false, true)
+                (it.mapped, it.is_logging, it.is_supplied) = (Some(Bytes::Source), false, true);
+                it.is_part_mapped =
+                    std::mem::take(&mut it.has_fragment) && !self.has(Flaw::SuppliesWithoutTheFragment);
             }
             Action::Report if it.is_supplied => it.cursor_has_passed = true,
             Action::End if it.cursor_has_passed => it.has_ended = true,
@@ -110,6 +130,9 @@ impl Model for Hydration {
         vec![State {
             mapped: None,
             expected: Bytes::Source,
+            has_fragment: false,
+            is_part_mapped: false,
+            is_part_expected: false,
             is_logging: false,
             is_supplied: false,
             owner_hydrates: true,
@@ -121,7 +144,8 @@ impl Model for Hydration {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Write, Trim, Supply, Log, Report, End, Save, LoseEnd, HearOfEnd, TakeOver, LoseLog]);
+        actions.extend([Write, WritePart, FillOut, Trim]);
+        actions.extend([Supply, Log, Report, End, Save, LoseEnd, HearOfEnd, TakeOver, LoseLog]);
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
@@ -134,6 +158,7 @@ impl Model for Hydration {
             Property::always(READS_ARE_RIGHT, |_, it: &State| {
                 let hole = if it.owner_hydrates && !it.is_supplied { Bytes::Source } else { Bytes::Zeros };
                 it.mapped.unwrap_or(hole) == it.expected
+                    && (it.has_fragment || it.is_part_mapped) == it.is_part_expected
             }),
             Property::sometimes(ENDS, |_, it: &State| it.is_end_saved && it.mapped.is_none()),
         ]

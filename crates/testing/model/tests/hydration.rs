@@ -15,6 +15,8 @@ fn every_planted_flaw_breaks_a_promise() {
         SuppliesAfterTheEnd,
         KeepsTheCursorAfterALoss,
         ShowsAnUnsavedEnd,
+        SuppliesWithoutTheFragment,
+        FillsOutAHoleWithZeros,
     ] {
         let checked = Hydration { flaw: Some(flaw) }.checker().spawn_bfs().join();
         assert!(checked.discovery(READS_ARE_RIGHT).is_some(), "{flaw:?} does no harm");

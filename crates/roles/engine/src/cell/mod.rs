@@ -54,6 +54,8 @@ pub struct CellClient {
     pub counters: RefCell<Counters>,
     /// The reads of pieces that are away, as far as the controller has yet to hear of them.
     pub hot_extents: RefCell<BTreeMap<ExtentId, u32>>,
+    /// How many chunks this thread's hydrating volumes are logging only because guests have read them.
+    pub chunks_being_kept: Cell<u32>,
     lease: Cell<Option<Lease>>,
     /// This is raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
@@ -97,6 +99,7 @@ impl CellClient {
             distrusts_nodes,
             hot_extents: RefCell::default(),
             counters: RefCell::default(),
+            chunks_being_kept: Cell::new(0),
             lease: Cell::new(None),
             lease_changed: Signal::default(),
             layouts_doubted: Signal::default(),

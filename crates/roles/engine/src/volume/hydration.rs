@@ -3,6 +3,8 @@
 //! **While a volume hydrates, a hole stands for the source's block.** So a mover's [`Supply`] is logged only into holes, under
 //! their lock, and changes no byte that a client can see. A trim makes no new hole, and writes zeros in its place. The map thus
 //! says what is left, and nothing else is stored. A new owner knows of no chunk that its holes are zeros, and asks again.
+//!
+//! A fragment over a hole lies over the source's block, so a supply is logged with the fragments on it.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,8 +15,10 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::compat::Gate;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Heat, checksum};
+use weir_format::protection::Plain;
 use weir_format::record::Record;
 use weir_host::{Instant, Signal};
 use weir_wire::forward::hydration::{CHUNK_BLOCKS, CHUNK_BYTES, Content, SupplyError};
@@ -26,12 +30,15 @@ use crate::blocks::{BLOCK, blocks_of, cut_at_multiples};
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::log::Need;
+use crate::map::Overlay;
 
 /// The volume may close, or its hydration end, without a signal.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 /// A mover's question is held for this long, and one that has been told of a chunk is told again after it.
 const TELL_AGAIN: Duration = Duration::from_secs(1);
 const MOST_TOLD_AT_ONCE: usize = 256;
+/// A mover has a few dozen chunks on their way to guests, and the next reads must not wait until all of those have been logged.
+const MOST_BEING_KEPT: u32 = 12;
 const CHUNKS_TRIMMED_AT_ONCE: usize = 8;
 
 /// A chunk's blocks that are not zeros, by their numbers in the volume.
@@ -54,6 +61,8 @@ pub(super) struct Hydration {
 #[derive(Default)]
 struct Want {
     tell_at: Cell<Instant>,
+    /// A request cannot go on before the chunk has been logged.
+    must_be_logged: Cell<bool>,
     /// A read takes these before they are logged, and even if the cell has no room for them.
     blocks: OnceCell<Blocks>,
     failure: Cell<Option<IoError>>,
@@ -135,11 +144,13 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<Option<Reply>, IoError> {
         let range = request.range();
-        if request.operation.writes() {
-            // The rest of a block that is written in part must be there first.
+        // A gateway of an earlier release would take the rest of a block with a fragment for zeros.
+        if request.operation.writes()
+            && Gate::<12>::open(self.ownership.cell.settings().cluster_version).is_err()
+        {
             let end = Some(range.end).filter(|&end| end < self.source_bytes());
             for edge in end.into_iter().chain([range.start]).filter(|it| !it.is_multiple_of(BLOCK)) {
-                if !self.holes_in(edge..edge + 1).await?.is_empty() {
+                if !self.holes_in(bytes_of(edge / BLOCK)).await?.is_empty() {
                     self.await_chunk(edge / CHUNK_BYTES, false, &**caller).await?;
                 }
             }
@@ -161,19 +172,41 @@ impl Volume {
         })
     }
 
-    /// Returns the blocks that the range touches, and that stand for the source's.
-    async fn holes_in(&self, range: Range<u64>) -> Result<BTreeSet<u64>, IoError> {
-        let end = range.end.min(self.source_bytes().next_multiple_of(BLOCK));
-        let parts = cut_at_multiples(range.start..end.max(range.start), CHUNK_BYTES);
+    /// Returns the blocks in which some of these bytes stand for the source's, each with its fragments within the range.
+    async fn holes_in(&self, range: Range<u64>) -> Result<BTreeMap<u64, Overlay>, IoError> {
+        let end = range.end.min(self.source_bytes());
+        let overlay = |block, end: u64| {
+            self.map.borrow().partial().overlay(range.start.max(block * BLOCK)..end.min((block + 1) * BLOCK))
+        };
+        let is_open = |&block: &u64| self.is_hole(block) && !overlay(block, end).uncovered().is_empty();
         let look = async |part: Range<u64>| {
             let _pin = self.map.pin(&blocks_of(&part)).await?;
-            Ok::<_, IoError>(Vec::from_iter(blocks_of(&part).filter(|&block| self.is_hole(block))))
+            let open = blocks_of(&part).filter(is_open);
+            Ok::<_, IoError>(Vec::from_iter(open.map(|block| (block, overlay(block, range.end)))))
         };
+        let parts = cut_at_multiples(range.start..end.max(range.start), CHUNK_BYTES);
         Ok(stream::iter(parts).then(&look).try_concat().await?.into_iter().collect())
     }
 
     fn is_hole(&self, block: u64) -> bool {
-        !self.map.borrow().is_allocated(block).expect("the leaf is pinned")
+        self.map.borrow().locate(block).expect("the leaf is pinned").is_none()
+    }
+
+    /// Whether a hole there is not known to be zeros.
+    pub(super) fn may_lack_source(&self, block: u64) -> bool {
+        self.hydration()
+            .is_some_and(|it| block * BLOCK < self.source_bytes() && !it.has(block / CHUNK_BLOCKS))
+    }
+
+    /// Returns these bytes of one block if they need the source's. The caller may have locked it, so no supply need be logged.
+    pub(super) async fn read_over_source(
+        &self,
+        bytes: Range<u64>,
+        caller: &dyn Caller,
+    ) -> Result<Option<Vec<u8>>, IoError> {
+        let Some((block, overlay)) = self.holes_in(bytes).await?.pop_first() else { return Ok(None) };
+        let blocks = self.await_chunk(block / CHUNK_BLOCKS, true, caller).await?;
+        Ok(blocks.and_then(|it| Some(lay_over(overlay, it.get(&block)?))))
     }
 
     /// Returns `None` once the chunk's holes are zeros. A read may be given the source's blocks before that.
@@ -186,6 +219,7 @@ impl Volume {
         let (ownership, mut own) = (&self.ownership, None);
         while let Some(hydration) = self.hydration().filter(|it| !it.has(chunk)) {
             let want: &Want = own.get_or_insert_with(|| hydration.want(chunk));
+            want.must_be_logged.update(|it| it || !is_for_read);
             let blocks = || want.blocks.get().filter(|_| is_for_read);
             if let Some(blocks) = blocks() {
                 return Ok(Some(blocks.clone()));
@@ -205,8 +239,8 @@ impl Volume {
     /// A block that was a hole when the read began had the source's bytes then, whatever has been written since.
     #[expect(clippy::disallowed_methods, reason = "a mover has supplied them, and the others are revealed")]
     async fn read_hydrating(&self, range: Range<u64>, caller: &dyn Caller) -> Result<Reply, IoError> {
-        let holes = self.holes_in(range.clone()).await?;
-        let chunks = BTreeSet::from_iter(holes.iter().map(|block| block / CHUNK_BLOCKS));
+        let mut holes = self.holes_in(range.clone()).await?;
+        let chunks = BTreeSet::from_iter(holes.keys().map(|block| block / CHUNK_BLOCKS));
         let unlogged = try_join_all(chunks.into_iter().map(|it| self.await_chunk(it, true, caller))).await?;
         let parts = self.read(range.clone(), caller).await?;
         if unlogged.iter().all(Option::is_none) {
@@ -214,14 +248,13 @@ impl Volume {
         }
         let mut data = Vec::with_capacity((range.end - range.start) as usize);
         parts.iter().for_each(|part| data.extend_from_slice(part));
-        for (block, bytes) in
-            unlogged.iter().flatten().flat_map(|it| it.iter()).filter(|it| holes.contains(it.0))
-        {
-            let (start, end) = (range.start.max(block * BLOCK), range.end.min((block + 1) * BLOCK));
-            let within = |origin: u64| (start - origin) as usize..(end - origin) as usize;
-            data[within(range.start)].copy_from_slice(&bytes[within(block * BLOCK)]);
+        for (block, source) in unlogged.iter().flatten().flat_map(|it| it.iter()) {
+            if let Some(bytes) = holes.remove(block).map(|overlay| lay_over(overlay, source)) {
+                let start = (block * BLOCK).saturating_sub(range.start) as usize;
+                data[start..start + bytes.len()].copy_from_slice(&bytes);
+            }
         }
-        Ok(Reply::Data([weir_format::protection::Plain::not_from_nodes(data.into())].into_iter().collect()))
+        Ok(Reply::Data([Plain::not_from_nodes(data.into())].into_iter().collect()))
     }
 
     /// Trims a part of one chunk. Only where the source is known to have zeros may that leave a hole.
@@ -291,8 +324,13 @@ impl Volume {
                 let blocks = numbers.zip(payload.chunks(BLOCK_BYTES).map(|it| payload.slice_ref(it)));
                 let blocks = Rc::new(blocks.filter(|it| it.0 * BLOCK < self.source_bytes()).collect());
                 hydration.note_supplying(chunk, &blocks);
-                let outcome =
-                    if hydration.has(chunk) { Ok(()) } else { self.log_into_holes(&blocks, mover).await };
+                let outcome = match hydration.has(chunk) {
+                    true => Ok(()),
+                    false => {
+                        let _place = self.place_to_log(hydration, chunk).ok_or(SupplyError::NotOwner)?;
+                        self.log_into_holes(&blocks, mover).await
+                    }
+                };
                 match outcome {
                     Ok(()) => hydration.note_supplied(chunk..chunk + 1),
                     // Another mover takes over, and will be told of the chunk.
@@ -307,6 +345,19 @@ impl Volume {
             IoError::NoSpace => SupplyError::NoSpace,
             IoError::Unreadable | IoError::InDoubt => SupplyError::Lacking,
             _ => SupplyError::NotOwner,
+        })
+    }
+
+    /// Without one, a chunk is only given to the reads that wait for it. The credit of an outage is for what guests write.
+    fn place_to_log(&self, hydration: &Hydration, chunk: u64) -> Option<impl Sized> {
+        let (cell, must_be_logged) =
+            (&self.ownership.cell, hydration.want_of(chunk).map(|it| it.must_be_logged.get()));
+        let (kept, count) = (&cell.chunks_being_kept, u32::from(must_be_logged == Some(false)));
+        let may_log = must_be_logged == Some(true)
+            || !cell.are_controllers_away() && kept.get() + count <= MOST_BEING_KEPT;
+        may_log.then(|| {
+            kept.update(|all| all + count);
+            scopeguard::guard((), move |()| kept.update(|all| all - count))
         })
     }
 
@@ -328,7 +379,9 @@ impl Volume {
         let _locked = self.lock(span, true, &mover).await?;
         let mut slots = BytesMut::with_capacity(blocks.len() * SLOT_BYTES);
         for (&block, data) in blocks.iter().filter(|it| self.hydration().is_some() && self.is_hole(*it.0)) {
-            Record::Block(block).push(&mut slots, self.ownership.info.id, data);
+            let overlay = self.map.borrow().partial().overlay(bytes_of(block));
+            let data = if overlay.is_empty() { data.clone() } else { lay_over(overlay, data).into() };
+            Record::Block(block).push(&mut slots, self.ownership.info.id, &data);
         }
         if !slots.is_empty() {
             let heat = vec![Heat::COLD; slots.len() / SLOT_BYTES];
@@ -339,6 +392,15 @@ impl Volume {
         self.until_answerable().await?;
         self.ownership.check_open()
     }
+}
+
+fn bytes_of(block: u64) -> Range<u64> {
+    block * BLOCK..(block + 1) * BLOCK
+}
+
+#[expect(clippy::disallowed_methods, reason = "a mover has supplied it")]
+fn lay_over(overlay: Overlay, source: &Bytes) -> Vec<u8> {
+    overlay.lay_over_block(&Plain::not_from_nodes(source.clone())).concat()
 }
 
 #[cfg(test)]

@@ -96,13 +96,18 @@ impl Volume {
         let uncovered = overlay.uncovered();
         let size_bytes = self.ownership.limits.size_bytes();
         let is_past_the_end = block * BLOCK < size_bytes && size_bytes <= uncovered.start;
-        (uncovered.is_empty() || is_past_the_end || map.locate(block) == Ok(None))
-            .then(|| overlay.lay_over_hole().concat())
+        let is_zeros = || map.locate(block) == Ok(None) && !self.may_lack_source(block);
+        (uncovered.is_empty() || is_past_the_end || is_zeros()).then(|| overlay.lay_over_hole().concat())
     }
 
     async fn read_gap(&self, gap: Range<u64>, caller: &dyn Caller) -> Result<Vec<u8>, IoError> {
         if let Some(known) = self.known_bytes(gap.clone()) {
             return Ok(known);
+        }
+        if self.may_lack_source(gap.start / BLOCK)
+            && let Some(bytes) = Box::pin(self.read_over_source(gap.clone(), caller)).await?
+        {
+            return Ok(bytes);
         }
         let overlay = self.map.borrow().partial().overlay(gap);
         let underneath =

@@ -8,8 +8,8 @@ use weir_admin::backups::{Restore, Shipment};
 use weir_core::CellId;
 use weir_nbd::{ClientError, Errno};
 use weir_sim::Machine::{self, Controller, Gateway, Mover};
-use weir_sim::Shape;
 use weir_sim::backups::{Disk, Made, Site};
+use weir_sim::{Cluster, Shape};
 use weir_wire::{ErrorCode, WarningCode};
 
 use super::{MIB, back_up, paths_with, with_disk, write};
@@ -174,7 +174,9 @@ fn a_volume_is_whole_once_its_guest_has_trimmed_all_that_the_backup_has_lost() {
     let (Site { cluster, client }, (disk, shipment, _)) = (&site, unfinished(&site, &source));
     assert_eq!(read(&site, "new", 33 * MIB), Err(Errno::Io));
     let guest = plain_client(cluster, 1, "new");
-    assert!(cluster.wait("a write", guest.write(33 * MIB, vec![1; 512].into())).is_err());
+    cluster.wait("a write", guest.write(33 * MIB, vec![1; 512].into())).unwrap();
+    assert_eq!(cluster.wait("a read", guest.read(33 * MIB, 512)).unwrap(), [1; 512][..]);
+    assert!(cluster.wait("a read", guest.read(33 * MIB, 1024)).is_err());
     assert!(cluster.wait("a status", guest.status(0, 40 << 20)).unwrap().iter().all(|it| it.allocated));
     drop(guest);
     let take = weir_admin::snapshots::Take {
@@ -203,10 +205,11 @@ fn a_write_just_past_the_source_s_end_keeps_the_start_of_its_block() {
     let (cluster, host) = (&site.cluster, site.client.host());
     cluster.process(Mover(0)).crash();
     site.grow(&disk, 1024);
-    let mut waiting = pin!(disk.write(host, 40 * MIB + 1024..40 * MIB + 1536, vec![7; 512].into(), false));
-    assert!(cluster.world.try_block_on(SECOND, &mut waiting).is_none());
+    cluster.wait("a write", disk.write(host, 40 * MIB + 1024..40 * MIB + 1536, vec![7; 512].into(), false));
+    let mut waiting = pin!(disk.check(host, 40 * MIB..40 * MIB + 1536));
+    assert!(cluster.world.try_block_on(10 * SECOND, &mut waiting).is_none());
     cluster.heal();
-    cluster.wait("a write", waiting);
+    cluster.wait("a read", waiting);
     await_whole(&site, &disk);
 }
 
@@ -403,7 +406,6 @@ fn status_warns_of_damage_as_soon_as_a_guest_has_met_it() {
 }
 
 #[test]
-#[should_panic(expected = "the write waits for a mover")]
 fn a_write_of_one_sector_needs_no_mover() {
     let (site, source) = with_disk(1);
     write(&site, &source, 39 * MIB, 4096);
@@ -411,6 +413,50 @@ fn a_write_of_one_sector_needs_no_mover() {
     site.cluster.process(Mover(0)).crash();
     let sector = disk.write(site.client.host(), 39 * MIB..39 * MIB + 512, vec![7; 512].into(), false);
     assert!(site.cluster.world.try_block_on(10 * SECOND, sector).is_some(), "the write waits for a mover");
+    let (cluster, host) = (&site.cluster, site.client.host());
+    cluster.wait("a read of that sector", disk.check(host, 39 * MIB..39 * MIB + 512));
+    // An idle volume fills out its blocks, and a new owner reads them from its log.
+    cluster.world.run_for(10 * SECOND);
+    cluster.restart(Gateway(1));
+    let mut block = pin!(disk.check(host, 39 * MIB..39 * MIB + 4096));
+    assert!(cluster.world.try_block_on(15 * SECOND, &mut block).is_none());
+    cluster.heal();
+    cluster.wait("a read of its block", block);
+    await_whole(&site, &disk);
+}
+
+#[test]
+fn sectors_beyond_the_room_for_fragments_wait_for_a_mover_and_keep_the_rest_of_their_blocks() {
+    let (site, source) = with_disk(1);
+    (32..36).for_each(|nth| write(&site, &source, nth * MIB, MIB));
+    let (disk, _) = restore(&site, &source, &back_up(&site, &source).name, "new");
+    let (cluster, host) = (&site.cluster, site.client.host());
+    cluster.process(Mover(0)).crash();
+    let mut writes = pin!(async {
+        for at in (32 * MIB + 512..36 * MIB).step_by(4096) {
+            disk.write(host, at..at + 1024, vec![7; 1024].into(), false).await;
+        }
+    });
+    assert!(cluster.world.try_block_on(15 * SECOND, &mut writes).is_none());
+    cluster.heal();
+    cluster.wait("the writes", writes);
+    await_whole(&site, &disk);
+}
+
+#[test]
+fn until_the_upgrade_is_finished_a_write_of_one_sector_waits_for_the_rest_of_its_block() {
+    let site = Site::without_target(Cluster::at_last_version(0, Shape { movers: 1, ..Shape::roomy(5) }));
+    let (cluster, source) = (&site.cluster, site.create("disk", 40 * MIB));
+    cluster.wait("a target", site.client.add_target(Site::target())).unwrap();
+    write(&site, &source, 39 * MIB, 4096);
+    let (disk, _) = restore(&site, &source, &back_up(&site, &source).name, "new");
+    cluster.process(Mover(0)).crash();
+    let mut sector =
+        pin!(disk.write(site.client.host(), 39 * MIB..39 * MIB + 512, vec![7; 512].into(), false));
+    assert!(cluster.world.try_block_on(5 * SECOND, &mut sector).is_none());
+    cluster.heal();
+    cluster.wait("a write", sector);
+    await_whole(&site, &disk);
 }
 
 #[test]
@@ -472,4 +518,19 @@ fn after_a_restore_of_the_metadata_the_source_fills_whatever_has_been_lost() {
     cluster.wait("an acceptance", client.accept_loss(&client.new_request(), &volume)).unwrap();
     await_whole(&site, &disk);
     assert!(volume.hydrating && cluster.bucket.requests() >= requests + 3);
+}
+
+#[test]
+fn a_guest_reads_on_after_its_target_has_failed_during_an_outage_of_the_controllers() {
+    let (site, source) = with_disk(1);
+    let (cluster, host, (disk, _, (path, pack))) =
+        (&site.cluster, site.client.host(), unfinished(&site, &source));
+    write(&site, &disk, 0, 4096);
+    cluster.world.run_for(2 * SECOND);
+    cluster.process(Controller(0)).crash();
+    cluster.bucket.fail(1.0);
+    cluster.world.run_for(30 * SECOND);
+    cluster.bucket.tamper(&path, Some(pack));
+    cluster.bucket.fail(0.0);
+    assert!(cluster.world.try_block_on(19 * SECOND, disk.check(host, 33 * MIB..34 * MIB)).is_some());
 }
