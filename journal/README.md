@@ -67,6 +67,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [snapshot-runs](snapshot-runs.md): what snapshots and clones cost on real processes
 - [snapshots](snapshots.md): snapshots and clones as a tree of versions, in which each extent has one keeper
 - [sorting-for-backups](sorting-for-backups.md): making backups of nightly snapshots fast, without copying what they share
+- [taking-turns](taking-turns.md): how a leader chooses shipments and movers, how a mover shares its memory, and when it gives up
 - [unaligned-writes](unaligned-writes.md): logging a part of a block, and filling it out later
 - [uses-and-names](uses-and-names.md): one record of uses that only a goodbye, an eviction or a takeover ends, URIs with an anchor, and held names
 - [wide-ciphers](wide-ciphers.md): what TLS, XTS and signatures cost for each byte, our own loops with VAES that were not kept, and what libraries give instead
@@ -245,7 +246,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A fast writer took the whole allowance for garbage, and nobody merged](bugs/boosted-share-stalls-a-neighbour.md)
 - [A Connect that broke off counted as its host's goodbye](bugs/broken-connect-was-a-goodbye.md)
 - [A mirror's saved record could abort every leader](bugs/broken-mirror-record.md)
-- [A mover that cannot work keeps the work](bugs/broken-mover-keeps-the-work.md)
+- [A mover that could not work kept the work](bugs/broken-mover-keeps-the-work.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
 - [After a restore of the metadata, a cancellation deleted a finished backup](bugs/cancel-deleted-a-finished-backup.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
@@ -293,7 +294,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Open: a damaged standby is mended only if its cell has room for it twice](bugs/damaged-standby-needs-room-twice.md)
 - [What waited for one cell held up the others (P52)](bugs/dead-cell-holds-room.md)
 - [A dead gateway kept a detached volume in use](bugs/dead-gateway-holds-a-detached-volume.md)
-- [One dead link stops a hydrating guest](bugs/dead-link-stops-a-hydrating-guest.md)
+- [One dead link stopped a hydrating guest](bugs/dead-link-stops-a-hydrating-guest.md)
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
 - [With one silent name server, nothing could make a new connection (H8)](bugs/dead-name-server.md)
 - [Reads that were only delayed were decoded, which delayed them more](bugs/delay-was-decoded.md)
@@ -390,7 +391,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory checked a guard long before the cell acted](bugs/guards-checked-too-early.md)
 - [A takeover guessed where the log ended (L7, and the takeover's side of L3)](bugs/guessed-log-end.md)
 - [A running guest's disk was rolled back, or became another tenant's](bugs/guest-loses-its-disk.md)
-- [A guest's reads waited behind its import, and a small write waits for the mover](bugs/guests-waited-behind-an-import.md)
+- [A guest's reads waited behind its import, and a small write waited for the mover](bugs/guests-waited-behind-an-import.md)
 - [A half-finished upgrade said that going back was safe (M17)](bugs/half-finished-upgrade.md)
 - [A snapshot's name went to another after a move, although it was held](bugs/held-name-lost-in-a-move.md)
 - [A node acknowledged writes to a disk that it knew to be gone](bugs/hidden-disks-take-writes.md)
@@ -402,10 +403,11 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A write that was sent again kept the last reserve from the cleaners](bugs/idle-reserve.md)
 - [An import failed at a redirect to HTTPS, and gave errors while its server restarted](bugs/import-failed-at-a-redirect-or-a-restart.md)
 - [An import mixed two disks, and reported success](bugs/import-mixed-two-disks.md)
-- [An import spends the credit of an outage](bugs/import-spends-the-credit.md)
+- [An import spent the credit of an outage](bugs/import-spends-the-credit.md)
 - [A volume in use was deleted or rolled back without --force (L11)](bugs/in-use-at-a-silent-gateway.md)
 - [Instant restores swell the mover and the gateway](bugs/instant-restores-swell-the-mover.md)
 - [An interrupted purge left a moved volume's old copy](bugs/interrupted-purge-left-the-old-copy.md)
+- [Instant restores swelled the mover and the gateway](bugs/instant-restores-swell-the-mover.md)
 - [The only client of a shared volume was disconnected (P61)](bugs/joined-ranges.md)
 - [A change of TLS key made Linux drop its path](bugs/key-update-drops-path.md)
 - [After `verify` had found damage, the next 30 backups inherited it](bugs/known-damage-was-inherited.md)
@@ -556,7 +558,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node or disk that was replaced under a leader of 0.2.0 shut the node out](bugs/replaced-under-an-old-leader.md)
 - [A disk that dropped off its bus was never used again (R5)](bugs/replugged-disks.md)
 - [A `weir restart` that was cut short could not be repeated for five minutes](bugs/restart-cannot-be-repeated.md)
-- [A restarted mover begins again](bugs/restarted-mover-begins-again.md)
+- [A restarted mover began again](bugs/restarted-mover-begins-again.md)
 - [Guests that wrote now and then filled the nodes' tables](bugs/resting-volumes-fill-the-tables.md)
 - [A guest that has rested since a change of owner cannot write in an outage](bugs/resting-writer-waits.md)
 - [After a blackout, a client that kept changing gateways was never served (H6)](bugs/restless-client.md)
@@ -606,10 +608,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A lost block could not return once its extent had been signed](bugs/signed-beside-unsigned-formers.md)
 - [One silent cell kept the others' volumes from being attached (P52, P80)](bugs/silent-cell-stops-attaching.md)
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
-- [On a slow link no shipment ends](bugs/slow-link-carries-nothing.md)
+- [On a slow link no shipment ended](bugs/slow-link-carries-nothing.md)
 - [One tenant's slow NVMe writes stop other guests](bugs/slow-nvme-writes-stop-other-guests.md)
 - [A scrub of a few dozen MiB had not ended after two minutes (H14)](bugs/slow-scrub.md)
-- [Slow shipments hold up the others](bugs/slow-shipments-hold-up-others.md)
+- [Slow shipments held up the others](bugs/slow-shipments-hold-up-others.md)
 - [With a slow store, no attach was confirmed](bugs/slow-store-confirms-no-attach.md)
 - [A slow store held writes up where a dead one did not](bugs/slow-store-leaves-credit-unused.md)
 - [A small cell that had lost its store and a node gave errors for every volume](bugs/small-cell-without-its-store.md)
@@ -685,7 +687,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A volume that got no flash stayed pending](bugs/volume-without-flash-stays-pending.md)
 - [`volume move --wait` failed for a move that had succeeded](bugs/wait-denied-a-finished-move.md)
 - [Guests that wait stop the others of their gateway](bugs/waiting-guests-stop-all-others.md)
-- [Two imports that wait for room stop a whole mover](bugs/waiting-imports-stop-a-mover.md)
+- [Two imports that waited for room stopped a whole mover](bugs/waiting-imports-stop-a-mover.md)
 - [One waiting write ended a Linux host's reads](bugs/waiting-write-ends-reads.md)
 - [Writes that waited held up other guests' reads](bugs/waiting-writes-held-up-others-reads.md)
 - [What must wait for a controller](bugs/waits-in-an-outage.md)

@@ -1,6 +1,6 @@
 //! Copies what a source has and a sink lacks. Every kind of shipment that moves data goes through here.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
@@ -9,11 +9,9 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_commands::shipments::hydration::Contents;
-use weir_core::compat::Added;
-use weir_wire::AdminError;
 
-use crate::mover::{Mover, Result};
+use crate::job::Job;
+use crate::mover::Result;
 use crate::section::{Blocks, Parcel, SECTION_BYTES};
 
 /// Changes are listed for this many sections at a time, which is 1 GiB.
@@ -43,27 +41,9 @@ pub trait Sink {
     async fn save(&self, section: u64) -> Result<()>;
 }
 
-/// How far into the volume a shipment is.
-#[derive(Default)]
-pub struct Progress {
-    pub done_bytes: Cell<u64>,
-    pub saved_bytes: Cell<u64>,
-    pub read_bytes: Cell<u64>,
-    /// A hydration goes on past what it cannot read. These say where it has first done so, and why it cannot end.
-    pub first_gap: Cell<Option<u64>>,
-    pub fault: RefCell<Option<AdminError>>,
-    /// What an import has found out about its source.
-    pub contents: RefCell<Added<12, Contents>>,
-}
-
 /// The `range` begins with a section, or is empty. All of it is durable when this returns.
-pub async fn copy(
-    mover: &Mover,
-    source: &impl Source,
-    sink: &impl Sink,
-    range: Range<u64>,
-    progress: &Progress,
-) -> Result<()> {
+pub async fn copy(job: &Job, source: &impl Source, sink: &impl Sink, range: Range<u64>) -> Result<()> {
+    let Job { mover, progress, .. } = job;
     let (first, end) = (range.start.div_ceil(SECTION_BYTES), range.end.div_ceil(SECTION_BYTES));
     let (host, next) = (&mover.host, Cell::new(first));
     let list = async |start: u64| {
@@ -74,8 +54,12 @@ pub async fn copy(
         ))
     };
     let copy_section = async |(section, changed)| {
-        let _memory = mover.sections.acquire().await.expect("it is never closed");
+        let (mut _memory, first_bytes) = (job.place_for(&changed).await, job.bytes_for(&changed));
         let (wanted, plan) = sink.plan(section, changed).await?;
+        if job.bytes_for(&wanted) > first_bytes {
+            drop(_memory);
+            _memory = job.place_for(&wanted).await;
+        }
         if !wanted.is_empty() {
             let parcel = source.read(section, &wanted).await?;
             let bytes = parcel.values().map(|block| block.len() as u64).sum::<u64>();

@@ -8,12 +8,12 @@ use std::rc::Rc;
 
 use futures::future::{Either, select};
 use weir_admin::Client;
-use weir_commands::shipments::{Assignment, ClaimShipments, Found, Orders, Report, Work};
+use weir_commands::shipments::{Assignment, ClaimShipments, Found, Orders, Report, Setback, Work};
 use weir_core::compat::Gate;
 use weir_host::{Signal, Task};
 use weir_wire::{AdminError, ErrorCode};
 
-use crate::copy::Progress;
+use crate::job::Job;
 use crate::mover::{BETWEEN_TRIES, Mover, Result};
 use crate::pace::Pace;
 use crate::shipment;
@@ -26,9 +26,11 @@ struct Running<T> {
 
 #[derive(Default)]
 struct Desk {
-    shipments: BTreeMap<u64, (Rc<Progress>, Running<Result<()>>)>,
+    /// It tells this cell's lanes from those of the others.
+    number: u64,
+    shipments: BTreeMap<u64, (Rc<Job>, Running<Result<()>>)>,
     inquiries: BTreeMap<u64, Running<std::result::Result<Found, AdminError>>>,
-    pace: Rc<Pace>,
+    pace: Pace,
     /// Without a leader it cannot know whether guests need the spindles, or whether its work is still wanted. So it goes on only
     /// with hydrations, which guests are waiting for.
     without_leader: Orders,
@@ -37,7 +39,8 @@ struct Desk {
 }
 
 pub async fn serve(mover: &Rc<Mover>, cell: &Client) -> Infallible {
-    let (mut desk, mut trouble, mut is_answered) = (Desk::default(), None, false);
+    let (mut desk, mut trouble, mut is_answered) =
+        (Desk { number: mover.host.random(), ..Desk::default() }, None, false);
     loop {
         let (call, has_news) = (desk.call(mover), desk.has_news.clone());
         has_news.0.set(false);
@@ -51,7 +54,7 @@ pub async fn serve(mover: &Rc<Mover>, cell: &Client) -> Infallible {
         if let (Err(why), true) = (&answer, std::mem::replace(&mut trouble, new_trouble) != new_trouble) {
             tracing::warn!(%why, "a cell gives no work");
         }
-        desk.follow(mover, answer.unwrap_or_else(|_| desk.without_leader.clone()));
+        desk.follow(mover, answer.ok());
         if !is_answered {
             mover.host.sleep(BETWEEN_TRIES).await;
         }
@@ -60,7 +63,8 @@ pub async fn serve(mover: &Rc<Mover>, cell: &Client) -> Infallible {
 
 impl Desk {
     fn call(&self, mover: &Mover) -> ClaimShipments {
-        let reports = self.shipments.iter().map(|(&lease, (progress, running))| Report {
+        let all = self.shipments.iter().map(|(&lease, (job, running))| (lease, &job.progress, running));
+        let reports = all.map(|(lease, progress, running)| Report {
             lease,
             done_bytes: progress.done_bytes.get(),
             saved_bytes: progress.saved_bytes.get().min(progress.first_gap.get().unwrap_or(u64::MAX)),
@@ -72,7 +76,11 @@ impl Desk {
         ClaimShipments {
             gate: Gate::early(),
             name: mover.config.name.clone(),
-            gateway: mover.config.gateway.clone(),
+            gateway: if mover.gateway_trouble.borrow().is_none() {
+                mover.config.gateway.clone()
+            } else {
+                String::new()
+            },
             reports: reports.collect(),
             findings: self
                 .inquiries
@@ -82,7 +90,10 @@ impl Desk {
         }
     }
 
-    fn follow(&mut self, mover: &Rc<Mover>, Orders { assignments, inquiries, spindles }: Orders) {
+    fn follow(&mut self, mover: &Rc<Mover>, orders: Option<Orders>) {
+        let has_leader = orders.is_some();
+        let Orders { assignments, inquiries, spindles } =
+            orders.unwrap_or_else(|| self.without_leader.clone());
         self.pace.set(spindles);
         let hydrations =
             assignments.iter().filter(|it| matches!(it.work, Work::Hydrate(_))).cloned().collect();
@@ -91,10 +102,16 @@ impl Desk {
         let (mut shipments, mut open) =
             (std::mem::take(&mut self.shipments), std::mem::take(&mut self.inquiries));
         for Assignment { lease, work } in assignments {
-            let running = shipments.remove(&lease).unwrap_or_else(|| {
-                let progress = Rc::<Progress>::default();
-                let work = shipment::carry_out(mover.clone(), self.pace.clone(), progress.clone(), work);
-                (progress, self.start(mover, work))
+            // Without a leader, nobody would have one that has failed tried again.
+            let stays = |(_, it): &(_, Running<_>)| {
+                has_leader || !matches!(*it.outcome.borrow(), Some(Err(Setback::Passing(_))))
+            };
+            let earlier = shipments.remove(&lease);
+            let last_owner = earlier.as_ref().and_then(|(job, _)| job.last_owner.borrow().clone());
+            let running = earlier.filter(stays).unwrap_or_else(|| {
+                let job = Rc::new(Job::new(mover, self.number, self.pace.for_another_shipment(), &work));
+                job.last_owner.replace(last_owner);
+                (job.clone(), self.start(mover, shipment::carry_out(job, work)))
             });
             self.shipments.insert(lease, running);
         }

@@ -5,11 +5,14 @@
 //!
 //! [`leases`] asks each cell for work, and [`shipment`] does one piece of it. That [copies](copy) from a source to a sink. Each is
 //! a [`volume`] or a backup in a [`vault`]. [`replica`] copies between volumes, and [`remotes`] reaches other clusters.
-//! [`hydration`] supplies a volume that is in use.
+//! [`hydration`] supplies a volume that is in use. All share the memory of a few [`budget`]s.
 
+mod budget;
 mod cells;
 mod copy;
+mod gateway;
 mod hydration;
+mod job;
 mod leases;
 mod mover;
 mod pace;
@@ -17,6 +20,7 @@ mod remotes;
 mod replica;
 pub mod section;
 mod shipment;
+mod silence;
 pub mod vault;
 mod volume;
 
@@ -25,19 +29,19 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::{select, select_all};
-use tokio::sync::Semaphore;
 use weir_admin::Client;
 use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_host::Host;
 use weir_host::bucket::OpenBucket;
 
+use crate::budget::Budget;
 pub use crate::mover::Config;
 use crate::mover::{BETWEEN_TRIES, Mover};
 
-/// All shipments together have this many sections in memory, each at most three times.
-const SECTIONS_IN_MEMORY: usize = 16;
-/// The other hydrations only fetch what guests wait for, so that some volumes are whole soon.
-const HYDRATIONS_AT_ONCE: usize = 4;
+/// Each byte of these may be in memory three times, in its several forms.
+const BYTES_FOR_SECTIONS: u64 = 256 << 20;
+const BYTES_FOR_GUESTS: u64 = 48 << 20;
+const BYTES_FOR_SURVEYS: u64 = 32 << 20;
 
 /// It stores nothing, so it simply begins again when a cell has been added.
 pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: Monitor) -> Infallible {
@@ -56,8 +60,7 @@ async fn serve_known_cells(host: Host, config: Config, open_bucket: OpenBucket, 
         }
         host.sleep(BETWEEN_TRIES).await;
     };
-    let (sections, (remotes, answering_cells, shipments, copied_bytes)) =
-        (Semaphore::new(SECTIONS_IN_MEMORY), Default::default());
+    let (remotes, answering_cells, shipments, copied_bytes) = Default::default();
     let mover = Rc::new(Mover {
         host,
         client: client.clone(),
@@ -65,16 +68,22 @@ async fn serve_known_cells(host: Host, config: Config, open_bucket: OpenBucket, 
         config,
         open_bucket,
         places: Default::default(),
-        sections,
-        hydrations: Semaphore::new(HYDRATIONS_AT_ONCE),
+        for_sections: Budget::new(BYTES_FOR_SECTIONS),
+        for_guests: Budget::new(BYTES_FOR_GUESTS),
+        for_surveys: Budget::new(BYTES_FOR_SURVEYS),
+        gateway_trouble: Default::default(),
+        hydrations: Default::default(),
         answering_cells,
         shipments,
         copied_bytes,
     });
+    let checked = mover.clone();
+    let _checking = mover.host.spawn_scoped(async move { match gateway::keep_checking(&checked).await {} });
     let watched = mover.clone();
     monitor.attach(move || HealthReport {
         not_ready_reason: (watched.answering_cells.get() == 0)
-            .then(|| "no controller takes its calls".into()),
+            .then(|| "no controller takes its calls".into())
+            .or_else(|| watched.gateway_trouble.borrow().clone()),
         figures: RoleMetrics::Mover {
             shipments: watched.shipments.get(),
             copied_bytes: watched.copied_bytes.get(),

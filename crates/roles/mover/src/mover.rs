@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
@@ -11,6 +11,7 @@ use weir_commands::shipments::{Place, Setback};
 use weir_host::Host;
 use weir_host::bucket::OpenBucket;
 
+use crate::budget::{Budget, Lane};
 use crate::remotes::Remotes;
 
 pub const BETWEEN_TRIES: Duration = Duration::from_secs(1);
@@ -38,8 +39,13 @@ pub struct Mover {
     pub open_bucket: OpenBucket,
     /// What it has read of each target's entries, by the target's name.
     pub places: RefCell<BTreeMap<String, Rc<Places>>>,
-    pub sections: Semaphore,
-    pub hydrations: Semaphore,
+    /// Guests have memory of their own, so they wait for no copy. One may need a survey meanwhile, so those have too.
+    pub for_sections: Rc<Budget>,
+    pub for_guests: Rc<Budget>,
+    pub for_surveys: Rc<Budget>,
+    /// The turns of each lane's hydrations.
+    pub hydrations: RefCell<BTreeMap<Lane, Weak<Semaphore>>>,
+    pub gateway_trouble: RefCell<Option<String>>,
     /// How many cells have answered its last call.
     pub answering_cells: Cell<usize>,
     pub shipments: Cell<u64>,

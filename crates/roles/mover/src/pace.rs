@@ -1,6 +1,7 @@
 //! Keeps a mover's requests within the share of a cell's spindles that its leader has given it.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -28,8 +29,16 @@ pub enum Use {
     Trimming,
 }
 
+/// One shipment's way to the share.
 #[derive(Default)]
 pub struct Pace {
+    shared: Rc<Shared>,
+    /// Only one of its requests is in the common queue, so shipments take turns however many each has.
+    turn: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Shared {
     spindles: Cell<Option<f32>>,
     /// The share of recent reads that have needed no seek.
     quick_share: Cell<f32>,
@@ -39,21 +48,29 @@ pub struct Pace {
 
 impl Pace {
     pub fn set(&self, spindles: Option<f32>) {
-        self.spindles.set(spindles);
+        self.shared.spindles.set(spindles);
+    }
+
+    pub fn for_another_shipment(&self) -> Self {
+        Self { shared: self.shared.clone(), turn: Mutex::default() }
     }
 
     /// Makes the `request` when its turn has come.
     pub async fn run<T>(&self, host: &Host, kind: Use, bytes: u32, request: impl AsyncFnOnce() -> T) -> T {
-        self.admit(host, kind, bytes).await;
+        let turn = self.turn.lock().await;
+        self.shared.admit(host, kind, bytes).await;
+        drop(turn);
         let (began, answer) = (host.now(), request().await);
         if let Use::Reading = kind {
             let beyond_bytes = (host.now() - began).as_secs_f32() - bytes as f32 / BYTES_PER_SECOND;
             let is_quick = f32::from(u8::from(beyond_bytes < SEEK_SECONDS / 2.0));
-            self.quick_share.update(|average| average + (is_quick - average) * WEIGHT_OF_READ);
+            self.shared.quick_share.update(|average| average + (is_quick - average) * WEIGHT_OF_READ);
         }
         answer
     }
+}
 
+impl Shared {
     async fn admit(&self, host: &Host, kind: Use, bytes: u32) {
         let mut next = self.next.lock().await;
         let Some(spindles) = self.spindles.get() else { return };

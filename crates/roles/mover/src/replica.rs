@@ -11,8 +11,9 @@ use weir_commands::shipments::Setback;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
-use crate::copy::{Progress, Sink, copy};
-use crate::mover::{Mover, Result};
+use crate::copy::{Sink, copy};
+use crate::job::Job;
+use crate::mover::Result;
 use crate::pace::Pace;
 use crate::section::{Blocks, Parcel, SECTION_BYTES};
 use crate::volume::{Export, Filling, Snapshot};
@@ -63,7 +64,8 @@ impl Sink for Replica<'_> {
     }
 }
 
-pub async fn replicate(mover: &Mover, pace: &Pace, progress: &Progress, work: CopyWork) -> Result<()> {
+pub async fn replicate(job: &Job, work: CopyWork) -> Result<()> {
+    let Job { mover, pace, .. } = job;
     let CopyWork { remote, snapshot, base, compared, export, copies, from_bytes } = work;
     let passing = |why: AdminError| Setback::Passing(format!("the snapshot's cell: {why}"));
     let client = match &remote {
@@ -86,11 +88,14 @@ pub async fn replicate(mover: &Mover, pace: &Pace, progress: &Progress, work: Co
     let copying = async {
         let base = base.as_ref().map(|it| (&*it.export, snapshot.size_bytes.div_ceil(SECTION_BYTES)));
         let mut source = Err(Setback::Passing("the snapshot's cell has no gateway".into()));
-        for gateway in &gateways {
+        for (nth, gateway) in (1..).zip(&gateways) {
             let opening =
                 Snapshot::open(host, gateway, &reading_pace, &snapshot.export, snapshot.size_bytes, base);
             let silent = |_| Err(Setback::Passing(format!("the gateway at {gateway} gives no answer")));
-            source = host.timeout(OPENED_WITHIN, opening).await.unwrap_or_else(silent);
+            source = match nth < gateways.len() {
+                true => host.timeout(OPENED_WITHIN, opening).await.unwrap_or_else(silent),
+                false => opening.await,
+            };
             if source.is_ok() {
                 break;
             }
@@ -101,7 +106,7 @@ pub async fn replicate(mover: &Mover, pace: &Pace, progress: &Progress, work: Co
         let compared = compared.start / SECTION_BYTES..compared.end.div_ceil(SECTION_BYTES);
         source.whole = compared.clone();
         let sink = Replica { volume: Filling { export, copies }, compared };
-        copy(mover, &source, &sink, from_bytes..snapshot.size_bytes, progress).await
+        copy(job, &source, &sink, from_bytes..snapshot.size_bytes).await
     };
     let pacing = async {
         loop {

@@ -6,49 +6,40 @@ use weir_commands::shipments::{Backup, Base, BucketWork, Finding, Found, Questio
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
-use crate::copy::{Nowhere, Progress, copy};
+use crate::copy::{Nowhere, copy};
 use crate::hydration::{hydrate, import};
+use crate::job::Job;
 use crate::mover::{Mover, Result};
-use crate::pace::Pace;
 use crate::remotes;
 use crate::replica::replicate;
 use crate::section::SECTION_BYTES;
 use crate::vault::{Reader, Vault, Writer};
 use crate::volume::{Export, Filling, Snapshot, foreign_sections};
 
-pub async fn carry_out(mover: Rc<Mover>, pace: Rc<Pace>, progress: Rc<Progress>, work: Work) -> Result<()> {
+pub async fn carry_out(job: Rc<Job>, work: Work) -> Result<()> {
     match work {
-        Work::Bucket(target, work) => use_bucket(&mover, &pace, &progress, &target, work).await,
-        Work::Copy(work) => replicate(&mover, &pace, &progress, work).await,
-        Work::Hydrate(work) => hydrate(&mover, &pace, &progress, work).await,
+        Work::Bucket(target, work) => use_bucket(&job, &target, work).await,
+        Work::Copy(work) => replicate(&job, work).await,
+        Work::Hydrate(work) => hydrate(&job, work).await,
     }
 }
 
-async fn use_bucket(
-    mover: &Mover,
-    pace: &Pace,
-    progress: &Progress,
-    target: &Target,
-    work: BucketWork,
-) -> Result<()> {
+async fn use_bucket(job: &Job, target: &Target, work: BucketWork) -> Result<()> {
+    let Job { mover, pace, .. } = job;
     let vault = Vault::at(mover, target)?;
     vault.check_label().await?;
     match work {
-        BucketWork::BackUp { backup, export, base } => {
-            back_up(mover, pace, progress, &vault, &backup, &export, base).await
-        }
+        BucketWork::BackUp { backup, export, base } => back_up(job, &vault, &backup, &export, base).await,
         BucketWork::Restore { backup, export, copies, from_bytes, pin } => {
             let restore = async |source: &Reader| {
                 let export = Export::open(&mover.host, &mover.config.nbd, pace, &export).await?;
-                copy(mover, source, &Filling { export, copies }, from_bytes..backup.size_bytes, progress)
-                    .await
+                copy(job, source, &Filling { export, copies }, from_bytes..backup.size_bytes).await
             };
             Reader::pinning(&vault, &backup, pin.get().copied(), restore).await
         }
         BucketWork::Verify { backup, from_bytes, pin } => {
-            let verify = async |source: &Reader| {
-                copy(mover, source, &Nowhere, from_bytes..backup.size_bytes, progress).await
-            };
+            let verify =
+                async |source: &Reader| copy(job, source, &Nowhere, from_bytes..backup.size_bytes).await;
             Reader::pinning(&vault, &backup, pin.get().copied(), verify).await
         }
         BucketWork::Delete { name, place, spares_whole } => match spares_whole.get() {
@@ -58,15 +49,8 @@ async fn use_bucket(
     }
 }
 
-async fn back_up(
-    mover: &Mover,
-    pace: &Pace,
-    progress: &Progress,
-    vault: &Vault,
-    backup: &Backup,
-    export: &str,
-    base: Option<Base>,
-) -> Result<()> {
+async fn back_up(job: &Job, vault: &Vault, backup: &Backup, export: &str, base: Option<Base>) -> Result<()> {
+    let Job { mover, pace, .. } = job;
     let foreign = match &base {
         Some(base) => foreign_sections(&mover.host, &mover.config.nbd, base).await?,
         None => None,
@@ -76,7 +60,7 @@ async fn back_up(
         let source =
             Snapshot::open(&mover.host, &mover.config.nbd, pace, export, backup.size_bytes, base).await?;
         let rest = sink.first_section() * SECTION_BYTES..backup.size_bytes;
-        if let Err(why) = copy(mover, &source, &sink, rest, progress).await {
+        if let Err(why) = copy(job, &source, &sink, rest).await {
             sink.abandon().await;
             return Err(why);
         }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,14 +16,13 @@ use crate::copy::{Sink, Source};
 use crate::mover::Result;
 use crate::pace::{Pace, Use};
 use crate::section::{BLOCK_BYTES, Blocks, Parcel, SECTION_BYTES, blocks_in};
+use crate::silence::{SILENT_AFTER, unless_silent};
 
 const BLOCKS_PER_REQUEST: u16 = 256;
 /// One export has this many bytes in flight, and this many requests.
 const BYTES_IN_FLIGHT: u32 = 16 << 20;
 const REQUESTS_IN_FLIGHT: u32 = 256;
 const COMPARED_AT_ONCE_BYTES: u64 = 256 * SECTION_BYTES;
-/// After this the shipment says that it is held up, and connects again.
-const ANSWERED_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Export<'a> {
     host: &'a Host,
@@ -35,25 +33,34 @@ pub struct Export<'a> {
 
 async fn answer<T>(
     host: &Host,
+    client: Option<&Client>,
     request: impl Future<Output = std::result::Result<T, ClientError>>,
 ) -> Result<T> {
-    match host.timeout(ANSWERED_WITHIN, request).await {
-        Ok(Ok(answer)) => Ok(answer),
-        Ok(Err(why @ ClientError::Failed { errno: Errno::Io, .. })) => {
+    match unless_silent(host, client, request).await {
+        Some(Ok(answer)) => Ok(answer),
+        Some(Err(why @ ClientError::Failed { errno: Errno::Io, .. })) => {
             Err(Setback::Final(refusal!(Failed, "the cluster has lost some of the volume's data: {why}")))
         }
-        Ok(Err(why @ ClientError::Failed { errno: Errno::NoSpace, .. })) => {
+        Some(Err(why @ ClientError::Failed { errno: Errno::NoSpace, .. })) => {
             Err(Setback::Final(refusal!(NoSpace, "the cell has no room for the volume's data: {why}")))
         }
-        Ok(Err(why)) => Err(Setback::Passing(format!("the gateway: {why}"))),
-        Err(_) => Err(Setback::Passing(format!("the gateway has given no answer in {ANSWERED_WITHIN:?}"))),
+        Some(Err(why)) => Err(Setback::Passing(format!("the gateway: {why}"))),
+        None => Err(Setback::Passing(format!("the gateway has been silent for {SILENT_AFTER:?}"))),
     }
 }
 
 impl<'a> Export<'a> {
     pub async fn open(host: &'a Host, gateway: &str, pace: &'a Pace, export: &str) -> Result<Self> {
-        let client = answer(host, Client::connect(host, gateway, &[export, IN_BACKGROUND].concat())).await?;
+        let client =
+            answer(host, None, Client::connect(host, gateway, &[export, IN_BACKGROUND].concat())).await?;
         Ok(Self { host, pace, client, in_flight: Semaphore::new(BYTES_IN_FLIGHT as usize) })
+    }
+
+    async fn answer<T>(
+        &self,
+        request: impl Future<Output = std::result::Result<T, ClientError>>,
+    ) -> Result<T> {
+        answer(self.host, Some(&self.client), request).await
     }
 
     pub fn check_size(&self, size_bytes: u64) -> Result<()> {
@@ -64,7 +71,7 @@ impl<'a> Export<'a> {
     }
 
     async fn data_in(&self, sections: Range<u64>) -> Result<Vec<Range<u64>>> {
-        answer(self.host, self.client.unless_zeros(self.bytes_of(sections))).await
+        self.answer(self.client.unless_zeros(self.bytes_of(sections))).await
     }
 
     /// Returns at least the blocks of the section that are not zeros.
@@ -113,7 +120,7 @@ impl<'a> Export<'a> {
                 .map(|block| section * SECTION_BYTES + u64::from(block) * BLOCK_BYTES as u64);
             let bytes = (end.min(self.client.size_bytes()) - start) as u32;
             let _room = self.in_flight.acquire_many(bytes.max(BYTES_IN_FLIGHT / REQUESTS_IN_FLIGHT)).await;
-            let send = async || answer(self.host, request(run.clone(), start, bytes)).await;
+            let send = async || self.answer(request(run.clone(), start, bytes)).await;
             self.pace.run(self.host, kind, bytes, send).await.map(|answer| (run, answer))
         };
         stream::iter(blocks.runs(BLOCKS_PER_REQUEST))
@@ -148,7 +155,7 @@ impl Sink for Filling<'_> {
     }
 
     async fn save(&self, _: u64) -> Result<()> {
-        answer(self.export.host, self.export.client.flush()).await
+        self.export.answer(self.export.client.flush()).await
     }
 }
 
@@ -173,7 +180,7 @@ impl<'a> Snapshot<'a> {
         export.check_size(size_bytes)?;
         let base = match base {
             Some((base, sections @ 1..)) => {
-                Some((answer(host, Client::comparing(host, gateway, name, base)).await?, sections))
+                Some((answer(host, None, Client::comparing(host, gateway, name, base)).await?, sections))
             }
             _ => None,
         };
@@ -184,11 +191,11 @@ impl<'a> Snapshot<'a> {
 /// Returns the sections in which a base differs from what it may pass on, unless it is the volume's own and passes on all.
 pub async fn foreign_sections(host: &Host, gateway: &str, base: &Base) -> Result<Option<BTreeSet<u64>>> {
     let Some(common) = base.common.get() else { return Ok(None) };
-    let client = answer(host, Client::comparing(host, gateway, &base.export, common)).await?;
+    let client = answer(host, None, Client::comparing(host, gateway, &base.export, common)).await?;
     let (size_bytes, mut sections) = (client.size_bytes(), BTreeSet::new());
     for start in (0..size_bytes).step_by(COMPARED_AT_ONCE_BYTES as usize) {
         let compared = start..size_bytes.min(start + COMPARED_AT_ONCE_BYTES);
-        let changed = match answer(host, client.changed(compared.clone())).await {
+        let changed = match answer(host, Some(&client), client.changed(compared.clone())).await {
             Err(Setback::Final(_)) => vec![compared],
             changed => changed?,
         };
@@ -210,7 +217,7 @@ impl Source for Snapshot<'_> {
             ranges.extend(self.export.data_in(whole).await?);
         }
         if let Some((base, _)) = &self.base {
-            match answer(self.export.host, base.changed(compared.clone())).await {
+            match answer(self.export.host, Some(base), base.changed(compared.clone())).await {
                 // What the base has lost must not stop every later backup.
                 Err(Setback::Final(_)) => ranges.push(compared),
                 changed => ranges.extend(changed?),

@@ -68,6 +68,11 @@ pub struct Foreign {
     pub contents: Added<12, Contents>,
 }
 
+/// Returns a disk's URL without its path.
+pub fn server_of(url: &str) -> &str {
+    url.match_indices('/').nth(2).map_or(url, |(at, _)| &url[..at])
+}
+
 pub type Digest = u32;
 
 /// The checksums by which a disk is known. Only movers work them out.

@@ -421,7 +421,7 @@ pub enum Found {
 pub struct ClaimShipments {
     pub gate: Gate<11>,
     pub name: String,
-    /// The gateway through which it reads and writes.
+    /// The gateway through which it reads and writes. This is empty while that does not answer to its name.
     pub gateway: String,
     #[serde(deserialize_with = "crate::bounded::list")]
     pub reports: Vec<Report>,
@@ -482,6 +482,21 @@ pub enum Work {
     Bucket(Target, BucketWork),
     Copy(CopyWork),
     Hydrate(HydrationWork),
+}
+
+impl Work {
+    /// A backup finds in its bucket how far it has come.
+    pub fn go_on_from(&mut self, saved_bytes: u64) {
+        match self {
+            Self::Bucket(
+                _,
+                BucketWork::Restore { from_bytes, .. } | BucketWork::Verify { from_bytes, .. },
+            )
+            | Self::Copy(CopyWork { from_bytes, .. })
+            | Self::Hydrate(HydrationWork { from_bytes, .. }) => *from_bytes = saved_bytes,
+            Self::Bucket(_, BucketWork::BackUp { .. } | BucketWork::Delete { .. }) => {}
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

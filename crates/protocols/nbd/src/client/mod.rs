@@ -66,6 +66,7 @@ struct Connection {
     stream: Rc<dyn Stream>,
     outbox: Outbox,
     last_cookie: Cell<u64>,
+    times_heard: Cell<u64>,
     outstanding: RefCell<FxHashMap<u64, Outstanding>>,
 }
 
@@ -97,6 +98,7 @@ impl Client {
             stream,
             outbox: Outbox::default(),
             last_cookie: Cell::new(0),
+            times_heard: Cell::new(0),
             outstanding: RefCell::default(),
         });
         let (writing, reading) = (connection.clone(), connection.clone());
@@ -174,6 +176,11 @@ impl Client {
         self.connection.fail(&closed());
     }
 
+    /// Returns a count that rises while any bytes arrive, or the server takes some that had to wait.
+    pub fn signs_of_life(&self) -> u64 {
+        self.connection.times_heard.get() + self.connection.outbox.times_unblocked()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.connection.outbox.is_closed()
     }
@@ -232,7 +239,8 @@ fn closed() -> ClientError {
 impl Connection {
     async fn take_chunk(&self, inbox: &mut Inbox) -> Result<(), ClientError> {
         let bytes_to_read = |cookie| Some(self.outstanding.borrow().get(&cookie)?.reply.bytes_to_read());
-        let Chunk { cookie, is_last, content } = Chunk::receive(inbox, bytes_to_read).await?;
+        let Chunk { cookie, is_last, content } =
+            Chunk::receive(inbox, &self.times_heard, bytes_to_read).await?;
         let mut outstanding = self.outstanding.borrow_mut();
         outstanding.get_mut(&cookie).ok_or(reply::UNASKED)?.reply.add(content)?;
         if is_last && let Some(Outstanding { reply, waiter }) = outstanding.remove(&cookie) {

@@ -1,6 +1,9 @@
 //! Receives replies. A structured reply may come in several chunks, in any order.
 
-use bytes::{Buf, Bytes};
+use std::cell::Cell;
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
 use weir_host::Inbox;
 
 use super::ClientError;
@@ -38,31 +41,42 @@ pub enum Content {
     Error(Errno, String),
 }
 
+/// Counts each part that arrives, since all may take long.
+async fn take(inbox: &mut Inbox, times_heard: &Cell<u64>, bytes: usize) -> io::Result<BytesMut> {
+    while inbox.buffer.len() < bytes {
+        inbox.fill_towards(bytes).await?;
+        times_heard.update(|count| count + 1);
+    }
+    Ok(inbox.buffer.split_to(bytes))
+}
+
 impl Chunk {
     /// Receives one chunk. A simple reply does not say how much data follows it, so `bytes_to_read` must say that
     /// for its cookie.
     pub async fn receive(
         inbox: &mut Inbox,
+        times_heard: &Cell<u64>,
         bytes_to_read: impl Fn(u64) -> Option<u32>,
     ) -> Result<Self, ClientError> {
-        let mut header = inbox.take(COMMON_HEADER_BYTES).await?;
+        let mut header = take(inbox, times_heard, COMMON_HEADER_BYTES).await?;
         match header.get_u32() {
             magic::SIMPLE_REPLY => {
                 let (errno, cookie) = (header.get_u32(), header.get_u64());
                 let content = match (errno, bytes_to_read(cookie).ok_or(UNASKED)?) {
                     (0, 0) => Content::Nothing,
-                    (0, bytes) => Content::Whole(inbox.take(bytes as usize).await?.freeze()),
+                    (0, bytes) => Content::Whole(take(inbox, times_heard, bytes as usize).await?.freeze()),
                     _ => Content::Error(Errno::from_wire(errno), String::new()),
                 };
                 Ok(Self { cookie, is_last: true, content })
             }
             magic::STRUCTURED_REPLY => {
                 let (flags, kind, cookie) = (header.get_u16(), header.get_u16(), header.get_u64());
-                let length = inbox.take(size_of::<u32>()).await?.get_u32() as usize;
+                let length = take(inbox, times_heard, size_of::<u32>()).await?.get_u32() as usize;
                 if length > OFFSET_BYTES + MAX_PAYLOAD_BYTES as usize {
                     return Err(MALFORMED);
                 }
-                let content = Content::decode(kind, &inbox.take(length).await?.freeze()).ok_or(MALFORMED)?;
+                let content = Content::decode(kind, &take(inbox, times_heard, length).await?.freeze())
+                    .ok_or(MALFORMED)?;
                 Ok(Self { cookie, is_last: flags & chunk::DONE != 0, content })
             }
             _ => Err(MALFORMED),

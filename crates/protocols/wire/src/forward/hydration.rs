@@ -45,7 +45,7 @@ pub enum Content {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SupplyError {
-    /// The caller should ask the controller who the owner is, and try again.
+    /// The caller should ask the controller who the owner is, and try again later. An owner that cannot log it now says this too.
     NotOwner,
     NoSpace,
     /// The volume has holes in a chunk that cannot be read, or has lost the part of its map that would say so.

@@ -21,6 +21,9 @@ use crate::{AdminError, refusal};
 pub const IN_BACKGROUND: &str = "?background";
 /// With this instead, it can only read. So if it goes without a goodbye, it does not keep the volume in use.
 pub const READ_ONLY: &str = "?read-only";
+/// A gateway refuses an export of this name with [`THIS_IS_GATEWAY`] and its own name.
+pub const WHICH_GATEWAY: &str = "?gateway";
+pub const THIS_IS_GATEWAY: &str = "this is gateway ";
 
 /// Identifies an attachment. It is drawn at random, so that none is used twice, even by a store that was restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -298,7 +298,8 @@ impl Dispatcher {
         let (version, is_command) =
             (leader.look(|state| state.cluster_version()), to.roles.contains(&Role::Operator));
         // Nodes and gateways are refused when they join, with an answer that they understand.
-        if is_command && !to.from.check_caller_fits(version) {
+        // A mover that is too old could not read its orders, and would keep them.
+        if (is_command || to.roles == [Role::Mover]) && !to.from.check_caller_fits(version) {
             return;
         }
         match to.from.check_format(version) {

@@ -200,7 +200,7 @@ impl ControllerState {
             roster_ticket: None,
             metadata_room: Default::default(),
             timetable: Default::default(),
-            shipping: shipping::Shipping::new(records.shipping, &keys),
+            shipping: shipping::Shipping::new(records.shipping, &keys, now),
             recovery: RecoveryState::new(sure_history, backup),
             use_notes: Default::default(),
             lacked_versions: BTreeMap::new(),

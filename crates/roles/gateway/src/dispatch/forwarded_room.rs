@@ -1,4 +1,4 @@
-//! Bounds what an owner holds for other gateways. Each of them keeps to its own budgets, but there may be hundreds.
+//! Bounds what an owner holds for other gateways and for movers. Each of them keeps to its own budgets, but there may be hundreds.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -32,20 +32,31 @@ pub struct Taken {
 impl ForwardedRoom {
     /// Returns `None` if there is no room. The request cannot wait here, since its link has those of other tenants too.
     pub fn take(self: &Rc<Self>, call: &Forward) -> Option<Taken> {
-        let (mut volumes, bytes) = (self.volumes.borrow_mut(), room_for(call.operation, call.bytes));
-        let mut cells = self.bytes_by_cell.borrow_mut();
-        let has_room = cells.get(&call.volume.cell).is_none_or(|&held| held < ASSURED_BYTES_PER_CELL)
-            || self
-                .all
-                .admits_forwarded(volumes.get(&call.volume).unwrap_or(&SharedBudget::default()), bytes);
-        self.times_short.update(|times| times + u64::from(!has_room));
+        let bytes = room_for(call.operation, call.bytes);
         // An opening is answered at once, and a new writer must not be kept out by the readers.
-        (has_room || matches!(call.operation, Operation::Open(_))).then(|| {
-            volumes.entry(call.volume).or_default().take(bytes);
-            self.all.take(bytes);
-            *cells.entry(call.volume.cell).or_default() += bytes;
-            Taken { room: self.clone(), volume: call.volume, bytes }
-        })
+        (self.has_room(call.volume, bytes) || matches!(call.operation, Operation::Open(_)))
+            .then(|| self.take_regardless(call.volume, bytes))
+    }
+
+    /// A supply is in memory twice while it is logged.
+    pub fn take_for_supply(self: &Rc<Self>, volume: VolumeId, payload_bytes: usize) -> Option<Taken> {
+        let bytes = room_for(Operation::Write, 2 * payload_bytes as u32);
+        self.has_room(volume, bytes).then(|| self.take_regardless(volume, bytes))
+    }
+
+    fn has_room(&self, volume: VolumeId, bytes: u64) -> bool {
+        let (volumes, cells) = (self.volumes.borrow(), self.bytes_by_cell.borrow());
+        let has_room = cells.get(&volume.cell).is_none_or(|&held| held < ASSURED_BYTES_PER_CELL)
+            || self.all.admits_forwarded(volumes.get(&volume).unwrap_or(&SharedBudget::default()), bytes);
+        self.times_short.update(|times| times + u64::from(!has_room));
+        has_room
+    }
+
+    fn take_regardless(self: &Rc<Self>, volume: VolumeId, bytes: u64) -> Taken {
+        self.volumes.borrow_mut().entry(volume).or_default().take(bytes);
+        self.all.take(bytes);
+        *self.bytes_by_cell.borrow_mut().entry(volume.cell).or_default() += bytes;
+        Taken { room: self.clone(), volume, bytes }
     }
 }
 

@@ -62,14 +62,18 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
             });
         }
         GatewayCall::Supply(Supply { volume, content, .. }, responder) => {
+            let Some(taken) = room.take_for_supply(volume, payload.len()) else {
+                return responder.reply(Err(SupplyError::NotOwner));
+            };
             let mover = Mover(responder.caller_presence());
             let answer = dispatcher.call(volume, async move |shard: Rc<Shard>| {
                 let volume = shard.routes.owner_of(volume).ok_or(SupplyError::NotOwner)?;
                 volume.supply(content, payload.freeze(), Rc::new(mover)).await
             });
-            dispatcher
-                .host
-                .spawn(async move { responder.reply(answer.await.unwrap_or(Err(SupplyError::NotOwner))) });
+            dispatcher.host.spawn(async move {
+                responder.reply(answer.await.unwrap_or(Err(SupplyError::NotOwner)));
+                drop(taken);
+            });
         }
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {
             clients.cancel(volume, fencing_token);

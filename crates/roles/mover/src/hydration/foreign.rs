@@ -20,8 +20,8 @@ use weir_wire::forward::hydration::CHUNK_BYTES;
 use weir_wire::{AdminError, refusal};
 
 use crate::mover::{Mover, Result};
+use crate::silence::{SILENT_AFTER, unless_silent};
 
-const ANSWERED_WITHIN: Duration = Duration::from_secs(20);
 /// A request for an image that fails or finds nothing at once is made again for this long, since all of many must succeed.
 const REPEATED_FOR: Duration = Duration::from_secs(2);
 const BETWEEN_REPEATS: Duration = Duration::from_millis(50);
@@ -64,15 +64,16 @@ pub fn unusable(url: &str, why: impl Display) -> Setback {
 async fn answer<T>(
     host: &Host,
     url: &str,
+    client: Option<&Client>,
     request: impl Future<Output = std::result::Result<T, ClientError>>,
 ) -> Result<T> {
-    match host.timeout(ANSWERED_WITHIN, request).await {
-        Ok(Ok(answer)) => Ok(answer),
-        Ok(Err(
+    match unless_silent(host, client, request).await {
+        Some(Ok(answer)) => Ok(answer),
+        Some(Err(
             why @ (ClientError::Failed { errno: Errno::Io | Errno::Invalid, .. } | ClientError::Refused(_)),
         )) => Err(unusable(url, format!("cannot be read: {why}"))),
-        Ok(Err(why)) => Err(Setback::Passing(format!("{url}: {why}"))),
-        Err(_) => Err(Setback::Passing(format!("{url} has given no answer in {ANSWERED_WITHIN:?}"))),
+        Some(Err(why)) => Err(Setback::Passing(format!("{url}: {why}"))),
+        None => Err(Setback::Passing(format!("{url} has been silent for {SILENT_AFTER:?}"))),
     }
 }
 
@@ -100,7 +101,7 @@ impl<'a> Disk<'a> {
         let host = &mover.host;
         let (way, size_bytes, first_tag, in_flight) = match Location::parse(url).map_err(Setback::Final)? {
             Location::Export { address, export } => {
-                let client = answer(host, url, Client::in_the_clear(host, &address, &export)).await?;
+                let client = answer(host, url, None, Client::in_the_clear(host, &address, &export)).await?;
                 if !client.export().is_read_only {
                     let why = "can be written, and a source must not change: serve it read-only";
                     return Err(unusable(url, why));
@@ -168,7 +169,9 @@ impl<'a> Disk<'a> {
         let bytes = range.end.saturating_sub(range.start);
         match &self.way {
             _ if bytes == 0 => Ok(Bytes::new()),
-            Way::Export(client) => answer(self.host, &self.url, client.read(range.start, bytes as u32)).await,
+            Way::Export(client) => {
+                answer(self.host, &self.url, Some(client), client.read(range.start, bytes as u32)).await
+            }
             Way::Image(bucket, name) => {
                 let part = part_of(self.host, (&**bucket, name), &self.url, range).await?;
                 let Part { data, object_bytes, version } = part.ok_or_else(|| self.reject("is missing"))?;
@@ -193,7 +196,7 @@ impl<'a> Disk<'a> {
         {
             let all = chunks.start * CHUNK_BYTES..self.size_bytes.min(chunks.end * CHUNK_BYTES);
             let chunks_of = |it: Range<u64>| it.start / CHUNK_BYTES..it.end.div_ceil(CHUNK_BYTES);
-            match answer(self.host, &self.url, client.unless_zeros(all)).await {
+            match answer(self.host, &self.url, Some(client), client.unless_zeros(all)).await {
                 Err(Setback::Final(_)) => {}
                 stored => return Ok(stored?.into_iter().flat_map(chunks_of).collect()),
             }

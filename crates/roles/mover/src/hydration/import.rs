@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, OnceCell};
 use weir_commands::shipments::Setback;
-use weir_commands::shipments::hydration::{Contents, Digest, Foreign, agree};
+use weir_commands::shipments::hydration::{Contents, Digest, Foreign, agree, server_of};
 use weir_core::compat::{Added, Gate};
 use weir_wire::forward::hydration::CHUNK_BYTES;
 
@@ -23,6 +23,7 @@ use super::containers::check_is_raw;
 use super::digests::{self, ZEROS};
 use super::foreign::{Disk, For};
 use super::owner::{CHUNKS_PER_SECTION, chunks_in, numbers_of};
+use crate::budget::Share;
 use crate::copy::Source;
 use crate::mover::{Mover, Result};
 use crate::section::{BLOCK_BYTES, Blocks, Parcel, blocks_in};
@@ -42,7 +43,8 @@ const CONFIRM_EVERY: Duration = Duration::from_millis(500);
 const WORK_PER_CONFIRMATION: u32 = 10;
 
 pub struct Import<'a> {
-    mover: &'a Mover,
+    /// For chunks that are read only for their checksums.
+    memory: Share,
     pub disk: Disk<'a>,
     /// It has all the early chunks.
     known: RefCell<Contents>,
@@ -87,7 +89,7 @@ impl<'a> Import<'a> {
         let recognized_at = Mutex::new(known.is_none().then_some(1));
         let known = RefCell::new(known.cloned().unwrap_or(Contents { samples, ..Contents::default() }));
         Ok(Self {
-            mover,
+            memory: mover.for_surveys.share(&server_of(&disk.url).into()),
             disk,
             known,
             chunks: RefCell::default(),
@@ -153,9 +155,12 @@ impl<'a> Import<'a> {
         for start in chunks.clone().step_by(CHUNKS_PER_STATUS as usize) {
             let window = start..chunks.end.min(start + CHUNKS_PER_STATUS);
             let stored = self.disk.stored_among(window.clone()).await?;
-            let read = async |chunk| match self.disk.read_chunk(chunk, whom).await {
-                Err(damage @ Setback::Final(_)) if !self.disk.is_rejected() => Ok((chunk, Err(damage))),
-                outcome => outcome.map(|data| (chunk, Ok(digests::of_bytes(&data)))),
+            let read = async |chunk| {
+                let _memory = self.memory.take(CHUNK_BYTES).await;
+                match self.disk.read_chunk(chunk, whom).await {
+                    Err(damage @ Setback::Final(_)) if !self.disk.is_rejected() => Ok((chunk, Err(damage))),
+                    outcome => outcome.map(|data| (chunk, Ok(digests::of_bytes(&data)))),
+                }
             };
             let mut found: BTreeMap<_, _> =
                 stream::iter(stored).map(&read).buffer_unordered(CHUNKS_AT_ONCE).try_collect().await?;
@@ -219,7 +224,6 @@ impl<'a> Import<'a> {
                 return Ok(());
             }
             self.recognize().await?;
-            let _memory = self.mover.sections.acquire().await.expect("it is never closed");
             let (tags, began, mut found) = (self.disk.tags_seen(), host.now(), Vec::new());
             for step in self.steps(first..stretches).take_while(|_| host.now() - began < patience) {
                 found.extend(self.read_stretches(step, For::Background).await?);

@@ -58,18 +58,21 @@ impl Site {
         self.create_in(None, name, size_bytes, false)
     }
 
-    pub fn create_in(&self, cell: Option<CellId>, name: &str, size_bytes: u64, shared: bool) -> Disk {
-        let policy = Policy::new(3, None).expect("three copies are allowed");
-        let create = Create {
+    pub fn creating(name: &str, size_bytes: u64) -> Create {
+        Create {
             names: vec![name.into()],
             size_bytes,
-            policy,
+            policy: Policy::new(3, None).expect("three copies are allowed"),
             compresses: true,
             flash: Default::default(),
-            shared,
+            shared: false,
             tenant: None,
-            cell,
-        };
+            cell: None,
+        }
+    }
+
+    pub fn create_in(&self, cell: Option<CellId>, name: &str, size_bytes: u64, shared: bool) -> Disk {
+        let create = Create { shared, cell, ..Self::creating(name, size_bytes) };
         self.cluster
             .wait("a volume", self.client.create_volumes(&self.client.new_request(), create))
             .expect("there is room");

@@ -164,7 +164,7 @@ codes! {
         HydrationHeldUp = "hydration_held_up",
         /// A cell is filling up, and another has room for one of its volumes.
         MoveProposed = "move_proposed",
-        /// A backup, a restore, a verification or a deletion has been getting nowhere for five minutes.
+        /// A backup, a restore, a verification or a deletion has been failing for about half a minute, or standing still for five minutes.
         ShipmentStalled = "shipment_stalled",
         /// A volume's restore or first copy has not been finished, so the volume cannot be used.
         RestoreFailed = "restore_failed",

@@ -90,7 +90,7 @@ impl ControllerState {
         if job.cut.is_none() {
             return Err(refusal!(Failed, "the controller that was to take its snapshot has been replaced"));
         }
-        match self.stall_of(id).filter(|_| self.space.is_about_to_refuse(&self.volumes)) {
+        match self.long_stall_of(id).filter(|_| self.space.is_about_to_refuse(&self.volumes)) {
             Some(why) => Err(refusal!(
                 NoSpace,
                 "it has been given up, because the cell needs the room of its snapshot: {why}"

@@ -13,6 +13,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use super::leases::BETWEEN_TRIES;
+use super::movers::NO_GATEWAY;
 use crate::ownership::Action;
 use crate::records::{Closed, Contents, VolumeRecord};
 
@@ -95,6 +96,11 @@ impl ControllerState {
         volume: VolumeId,
         mover: &ClaimShipments,
     ) -> Option<String> {
+        if mover.gateway.is_empty() {
+            let why = format!("{}: {NO_GATEWAY}", mover.name);
+            self.shipping.note_setback(id, self.cx.now, why, BETWEEN_TRIES);
+            return None;
+        }
         let token = AttachmentId(self.cx.rng.random::<u64>().max(1));
         // Every mover of one shipment writes the same bytes to each block, so a late write changes nothing.
         let mut attachment = Attachment::at(token, mover.gateway.clone(), String::new(), true);

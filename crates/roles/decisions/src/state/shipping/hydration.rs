@@ -99,12 +99,11 @@ impl ControllerState {
         Ok(Some(self.report_on_shipment(id)))
     }
 
-    /// What has held it up is forgotten.
+    /// What has held it up is forgotten, and it may be in another lane afterwards.
     fn take_from_mover(&mut self, id: ShipmentId) {
-        let super::Shipping { leases, to_lease, under_way, records, .. } = &mut self.shipping;
-        under_way.insert(id, super::Progress { done_bytes: records[&id].saved_bytes, ..Default::default() });
-        if leases.extract_if(.., |_, lease| lease.shipment == id).count() > 0 {
-            to_lease.push_front(id);
+        let had_mover = self.shipping.mover_of(id).is_some();
+        self.shipping.enqueue(id, self.cx.now);
+        if had_mover {
             self.tell_movers();
         }
     }
@@ -123,7 +122,7 @@ impl ControllerState {
             && found.stretches.len() >= known.stretches.len()
         {
             known.clone_from(found);
-            self.shipping.under_way.entry(id).and_modify(|it| it.setback = None);
+            self.note_headway(id);
             self.save_shipment(id);
         }
         self.work_of_hydration(id)
@@ -238,7 +237,7 @@ impl ControllerState {
         let job = Job::Hydrate(Box::new(HydrationJob { accepted_loss, ..job.clone() }));
         let record = self.shipping.record_mut(id);
         (record.job, record.saved_bytes) = (job, 0);
-        self.shipping.under_way.insert(id, Default::default());
+        self.shipping.enqueue(id, self.cx.now);
         self.save_shipment(id);
         true
     }
@@ -290,9 +289,13 @@ impl ControllerState {
 
     pub(super) fn hydration_warning(&self) -> Option<Warning> {
         let held_up = self.hydrations().find_map(|(id, job)| {
-            let fault = self.shipping.under_way[&id].fault.as_ref().map(|why| &*why.message);
-            let why =
-                self.check_has_mover().err().map(|_| NO_MOVER).or(fault).or_else(|| self.stall_of(id))?;
+            let fault = self.shipping.under_way[&id].fault.as_ref().map(|why| why.message.clone());
+            let why = self
+                .check_has_mover()
+                .err()
+                .map(|_| NO_MOVER.into())
+                .or(fault)
+                .or_else(|| self.stall_of(id))?;
             Some((&self.hydrating_volume(job)?.info.name, why))
         });
         let (name, why) = held_up?;

@@ -1,5 +1,6 @@
 //! Gives shipments to movers, and takes in their reports.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,22 +9,18 @@ use weir_commands::shipments::{
     Assignment, BucketWork, ClaimShipments, Orders, Report, Setback, ShipmentId, Work,
 };
 use weir_commands::snapshots::CreateSnapshots;
-use weir_core::{Identity, Role, VolumeId};
+use weir_core::VolumeId;
+use weir_wire::AdminError;
 use weir_wire::types::writers::export_name_of;
-use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use super::hydration::MAX_HYDRATIONS;
-use crate::records::{Job, ShipmentRecord};
+use super::queues::{End, Lane};
+use crate::records::Job;
 
-/// A mover calls every second. Its shipments go to others once it has been silent for this long.
-pub(super) const GONE_AFTER: Duration = Duration::from_secs(10);
-const MAX_MOVERS: usize = 256;
-/// A mover gets this many shipments from each cell. The second are restores, since somebody waits for those. The third are copies
-/// of a difference, which must not wait behind whole volumes. The fourth are hydrations.
-const LEASES_PER_MOVER: [usize; 4] = [4, 4, 16, MAX_HYDRATIONS];
-/// One call looks at this many of those that are waiting.
-const CANDIDATES_PER_CLAIM: usize = 32;
+/// One call finds this many of a lane's shipments not ready before it gives up.
+const MISSES_PER_CLAIM: usize = 32;
+/// It looks at no more than this many.
+const CANDIDATES_PER_CLAIM: usize = 512;
 pub(super) const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 pub(super) struct Lease {
@@ -37,24 +34,11 @@ pub(super) struct Lease {
     pub cut: Option<CreateSnapshots>,
 }
 
-fn class_of(record: &ShipmentRecord) -> usize {
-    match &record.job {
-        Job::Restore { .. } => 1,
-        Job::Copy(job) if job.base.is_some() => 2,
-        Job::Hydrate(_) => 3,
-        _ => 0,
-    }
-}
-
 impl ControllerState {
     /// A repeat changes nothing, and neither does a late report, since its lease has ended.
     pub fn claim_shipments(&mut self, call: &ClaimShipments) -> Result<Orders, AdminError> {
         self.gate_of_shipping()?;
-        Identity::new(Role::Mover, &call.name).map_err(|why| refusal!(InvalidName, "{why}"))?;
-        if self.shipping.movers.len() >= MAX_MOVERS && !self.shipping.movers.contains_key(&call.name) {
-            return Err(refusal!(LimitReached, "the cell has {MAX_MOVERS} movers already"));
-        }
-        self.shipping.movers.insert(call.name.clone(), self.cx.now);
+        self.note_call_of_mover(call)?;
         call.reports.iter().for_each(|report| self.take_report(&call.name, report));
         let inquiries = self.exchange_inquiries(call);
         self.lease_more(call);
@@ -71,12 +55,13 @@ impl ControllerState {
             return;
         };
         if self.begin_again_after_loss(id) {
-            return self.take_back(report.lease, "the volume has lost writes".into());
+            return self.tell_movers();
         }
         let lease = self.shipping.leases.get_mut(&report.lease).expect("it has just been found");
         let read_bytes = report.read_bytes.saturating_sub(lease.read_bytes);
         let record = self.shipping.records.get_mut(&id).expect("a lease ends with its shipment");
         let fills_volume = record.filled_volume().is_some();
+        let was_written = lease.is_written;
         lease.is_written |= fills_volume && report.end == Some(Ok(()));
         lease.read_bytes += read_bytes;
         if let Job::Copy(job) = &mut record.job {
@@ -84,8 +69,12 @@ impl ControllerState {
         }
         let progress = self.shipping.under_way.get_mut(&id).expect("a lease ends with its shipment");
         let earlier_fault = std::mem::replace(&mut progress.fault, report.fault.clone());
-        if report.done_bytes > progress.done_bytes {
-            (progress.done_bytes, progress.setback) = (report.done_bytes, None);
+        if read_bytes > 0 {
+            progress.changed_at = self.cx.now;
+        }
+        if report.done_bytes > progress.done_bytes || report.end == Some(Ok(())) && !was_written {
+            progress.done_bytes = progress.done_bytes.max(report.done_bytes);
+            self.note_headway(id);
         }
         if let Some(why) =
             report.fault.as_ref().filter(|it| earlier_fault.is_none_or(|was| was.code != it.code))
@@ -95,6 +84,8 @@ impl ControllerState {
         if report.saved_bytes > self.shipping.records[&id].saved_bytes {
             self.shipping.record_mut(id).saved_bytes = report.saved_bytes;
             self.save_shipment(id);
+            // A process that has been restarted is handed the same lease.
+            self.shipping.leases.entry(report.lease).and_modify(|it| it.work.go_on_from(report.saved_bytes));
         }
         if let Some(work) = self.note_findings(id, report.contents.get()) {
             self.shipping.leases.entry(report.lease).and_modify(|it| it.work = Work::Hydrate(work));
@@ -106,6 +97,15 @@ impl ControllerState {
             Some(Err(Setback::Final(why))) => self.end_shipment(id, Err(why.clone())),
             Some(Err(Setback::Passing(why))) => self.take_back(report.lease, format!("{mover}: {why}")),
         }
+    }
+
+    /// Whatever has held the shipment up is over.
+    pub(super) fn note_headway(&mut self, id: ShipmentId) {
+        let (now, mover) = (self.cx.now, self.shipping.mover_of(id).cloned());
+        let Some((progress, mover)) = self.shipping.under_way.get_mut(&id).zip(mover) else { return };
+        (progress.changed_at, progress.setback) = (now, None);
+        let lane = progress.lane.clone();
+        self.shipping.note_success(&mover, &lane, now);
     }
 
     pub(super) fn check_can_fill(&self, id: ShipmentId, age: Duration) -> Result<(), AdminError> {
@@ -125,19 +125,24 @@ impl ControllerState {
         }
     }
 
+    /// A shipment keeps its turn unless it fails again without any headway.
     fn take_back(&mut self, lease: u64, why: String) {
-        let id = self.shipping.leases.remove(&lease).expect("the lease has not ended").shipment;
+        let (now, Lease { shipment: id, mover, .. }) = (self.cx.now, &self.shipping.leases[&lease]);
+        let (id, mover, movers) = (*id, mover.clone(), &self.shipping.movers);
         tracing::info!(shipment = %id, why, "a shipment will be tried again");
-        self.shipping.note_setback(id, self.cx.now, why, BETWEEN_TRIES);
-        match self.shipping.records[&id].hydration_job() {
-            Some(_) => self.shipping.to_lease.push_front(id),
-            None => self.shipping.to_lease.push_back(id),
-        }
+        let progress = self.shipping.under_way.get_mut(&id).expect("a lease ends with its shipment");
+        let (lane, end) =
+            (progress.lane.clone(), progress.setback.as_ref().map_or(End::Front, |_| End::Back));
+        progress.failures.insert(mover.clone(), now);
+        progress.failures.retain(|name, _| movers.contains_key(name));
+        progress.changed_at = now;
+        self.shipping.note_failure(&mover, &lane, now);
+        self.shipping.note_setback(id, now, why, BETWEEN_TRIES);
+        self.shipping.requeue(id, end);
     }
 
     pub(super) fn watch_movers(&mut self) {
-        let now = self.cx.now;
-        self.shipping.movers.retain(|_, &mut heard_at| now - heard_at < GONE_AFTER);
+        self.forget_silent_movers();
         for lease in Vec::from_iter(self.shipping.leases.keys().copied()) {
             let Lease { mover, is_written, .. } = &self.shipping.leases[&lease];
             if *is_written {
@@ -151,90 +156,90 @@ impl ControllerState {
     }
 
     fn lease_more(&mut self, mover: &ClaimShipments) {
-        let own = self.shipping.leases.values().filter(|it| it.mover == mover.name);
-        let mut counts = own.fold([0; 4], |mut counts, it| {
-            counts[class_of(&self.shipping.records[&it.shipment])] += 1;
-            counts
-        });
-        // Guests are waiting for hydrations, so those stay at the head of the queue.
-        let is_hydration = |id: &&ShipmentId| self.shipping.records[*id].hydration_job().is_some();
-        let (most, mut urgent) = (
-            CANDIDATES_PER_CLAIM + self.shipping.to_lease.iter().take_while(is_hydration).count(),
-            Vec::new(),
-        );
-        for _ in 0..self.shipping.to_lease.len().min(most) {
-            let id = self.shipping.to_lease.pop_front().expect("they have been counted");
-            let class = class_of(&self.shipping.records[&id]);
-            let is_due = counts[class] < LEASES_PER_MOVER[class]
-                && self.cx.now >= self.shipping.under_way[&id].not_before;
-            match is_due.then(|| self.work_of(id, mover)).flatten() {
-                Some(work) => {
-                    let lease = Lease {
-                        shipment: id,
-                        mover: mover.name.clone(),
-                        work,
-                        read_bytes: 0,
-                        is_written: false,
-                        cut: None,
-                    };
-                    self.shipping.leases.insert(self.cx.rng.random(), lease);
-                    counts[class] += 1;
-                }
-                None if self.shipping.records[&id].hydration_job().is_some() => urgent.push(id),
-                None => self.shipping.to_lease.push_back(id),
+        let mut taken = BTreeMap::<Lane, BTreeMap<String, usize>>::new();
+        taken.extend(self.shipping.queues.lanes().map(|it| (it.clone(), BTreeMap::new())));
+        for lease in self.shipping.leases.values() {
+            if let Some(counts) = taken.get_mut(&self.shipping.under_way[&lease.shipment].lane) {
+                *counts.entry(lease.mover.clone()).or_default() += 1;
             }
         }
-        urgent.into_iter().for_each(|id| self.shipping.to_lease.push_front(id));
+        taken.into_iter().for_each(|(lane, counts)| self.lease_from(&lane, &counts, mover));
     }
 
-    /// Returns `None` while the shipment must wait.
-    fn work_of(&mut self, id: ShipmentId, mover: &ClaimShipments) -> Option<Work> {
+    /// `taken` says how many of the lane's shipments each mover has.
+    fn lease_from(&mut self, lane: &Lane, taken: &BTreeMap<String, usize>, mover: &ClaimShipments) {
+        let free_at = |name: &String| lane.places().saturating_sub(taken.get(name).copied().unwrap_or(0));
+        let (now, mut free, mut misses) = (self.cx.now, free_at(&mover.name), 0);
+        let candidates = self.shipping.queues.waiting_in(lane).take(CANDIDATES_PER_CLAIM * free.min(1));
+        for id in Vec::from_iter(candidates) {
+            let Some(progress) = self.shipping.under_way.get(&id).filter(|it| now >= it.not_before) else {
+                continue;
+            };
+            if self
+                .shipping
+                .is_passed_over(&mover.name, (lane, &progress.failures), now, |it| free_at(it) > 0)
+            {
+                continue;
+            }
+            match self.work_of(id, mover) {
+                Ok(work) => {
+                    let mover = mover.name.clone();
+                    let lease =
+                        Lease { shipment: id, mover, work, read_bytes: 0, is_written: false, cut: None };
+                    self.shipping.give_out(self.cx.rng.random(), lease, now);
+                    free -= 1;
+                }
+                Err(what) => {
+                    self.shipping.under_way.entry(id).and_modify(|it| it.waits_for = Some((now, what)));
+                    self.shipping.requeue(id, End::Back);
+                    misses += 1;
+                }
+            }
+            if free == 0 || misses == MISSES_PER_CLAIM.max(lane.places()) {
+                return;
+            }
+        }
+    }
+
+    /// Says what the shipment must wait for, if it must.
+    fn work_of(&mut self, id: ShipmentId, mover: &ClaimShipments) -> Result<Work, &'static str> {
+        const VOLUME: &str = "it waits for its volume";
         if self.shipping.records[&id].backup_job().is_some() && !self.begin_backup(id) {
-            return None;
+            return Err("it waits for the backup that it will build on");
         }
         let record = &self.shipping.records[&id];
-        if record.copy_job().is_some() {
-            return self.work_of_copy(id, mover).map(Work::Copy);
-        }
-        if record.hydration_job().is_some() {
-            return self.work_of_hydration(id).map(Work::Hydrate);
-        }
-        let (from_bytes, pin, target) =
-            (record.saved_bytes, record.pin, self.shipping.target(&record.target).ok()?.clone());
+        let (from_bytes, pin) = (record.saved_bytes, record.pin);
+        let target = self.shipping.target(&record.target).cloned().map_err(|_| "its target is gone");
         let work = match record.job.clone() {
+            Job::Copy(_) => return self.work_of_copy(id, mover).map(Work::Copy).ok_or(VOLUME),
+            Job::Hydrate(_) => return self.work_of_hydration(id).map(Work::Hydrate).ok_or(VOLUME),
             Job::BackUp(job) => {
                 let base = self.base_for_mover(&job);
-                let cut = job.cut?;
-                BucketWork::BackUp { export: self.export_of(cut.snapshot)?, backup: cut.backup, base }
+                let cut = job.cut.and_then(|it| Some((self.export_of(it.snapshot)?, it.backup)));
+                let (export, backup) = cut.ok_or("it waits for its snapshot")?;
+                BucketWork::BackUp { export, backup, base }
             }
             Job::Restore { backup, id: volume, .. } => {
-                self.check_can_restore(record, Duration::ZERO).ok()?;
-                let copies = self.volumes[volume?].record.info.policy.copies();
-                BucketWork::Restore {
-                    backup,
-                    export: self.attach_mover(id, volume?, mover)?,
-                    copies,
-                    from_bytes,
-                    pin,
-                }
+                let is_ready = |_: &_| self.check_can_restore(record, Duration::ZERO).is_ok();
+                let volume = volume.filter(is_ready).ok_or(VOLUME)?;
+                let copies = self.volumes[volume].record.info.policy.copies();
+                let export = self.attach_mover(id, volume, mover).ok_or(VOLUME)?;
+                BucketWork::Restore { backup, export, copies, from_bytes, pin }
             }
             Job::Verify(backup) => BucketWork::Verify { backup, from_bytes, pin },
             Job::Delete { name, place } => {
-                let mut others = self.shipping.unended_to(&record.target);
                 // It waits for a pin's release too, so that the room is free when it ends.
-                let is_needed = others.any(|it| match &it.job {
+                let is_needed = self.shipping.unended_to(&record.target).any(|it| match &it.job {
                     Job::Delete { name: pin, .. } => pinned_by(pin) == Some(&name),
                     _ => it.backup_name() == name && self.deleted_volume_of(it).is_none(),
                 });
-                (!is_needed).then_some(BucketWork::Delete {
-                    name,
-                    place,
-                    spares_whole: record.may_be_whole,
-                })?
+                if is_needed {
+                    return Err("it waits for the other shipments of its backup");
+                }
+                BucketWork::Delete { name, place, spares_whole: record.may_be_whole }
             }
-            Job::Copy(_) | Job::Hydrate(_) => return None,
         };
-        Some(Work::Bucket(target, work))
+        Ok(Work::Bucket(target?, work))
     }
 
     pub(super) fn export_of(&self, snapshot: VolumeId) -> Option<String> {

@@ -17,18 +17,21 @@ mod leases;
 mod locks;
 mod memory;
 mod mirrors;
+mod movers;
 mod moves;
 mod pace;
 mod pins;
 mod places;
+mod queues;
 mod remotes;
 mod reports;
 mod restores;
 mod schedules;
 mod soundness;
 mod targets;
+mod waits;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_commands::copies::Remote;
@@ -47,6 +50,8 @@ use crate::records::{BackupScheduleRecord, Job, Key, ShipmentRecord, ShippingRec
 const CANCELLED: &str = "it has been cancelled";
 /// A command is refused while this many have not ended.
 const MAX_UNDER_WAY: usize = 16_384;
+/// Schedules leave the rest to commands and mirrors.
+const MAX_UNDER_WAY_FOR_SCHEDULES: usize = MAX_UNDER_WAY / 4 * 3;
 /// A tick visits this many shipments, and as many schedules.
 const VISITS_PER_TICK: usize = 64;
 /// A failover can make backups look younger by this much.
@@ -64,12 +69,11 @@ pub struct Shipping {
     /// Each has the number in its record's key.
     schedules: BTreeMap<(VolumeId, String), (u64, BackupScheduleRecord)>,
     records: BTreeMap<ShipmentId, ShipmentRecord>,
-    /// The shipments that have not ended. Each is in one of the next two too.
-    under_way: BTreeMap<ShipmentId, Progress>,
-    to_lease: VecDeque<ShipmentId>,
+    /// Only [`queues`] adds to these three, or takes from them.
+    under_way: BTreeMap<ShipmentId, queues::Progress>,
+    queues: queues::Queues,
     leases: BTreeMap<u64, leases::Lease>,
-    /// When each was last heard from.
-    movers: BTreeMap<String, Instant>,
+    movers: BTreeMap<String, movers::Mover>,
     inquiries: BTreeMap<u64, inquiries::Inquiry>,
     mirrors: mirrors::Mirrors,
     moves: moves::Moving,
@@ -84,15 +88,6 @@ pub struct Shipping {
     news: u64,
 }
 
-#[derive(Default)]
-struct Progress {
-    done_bytes: u64,
-    /// Since when it has been getting nowhere, and why.
-    setback: Option<(Instant, String)>,
-    not_before: Instant,
-    fault: Option<AdminError>,
-}
-
 fn time_in_name(unix_seconds: u64) -> String {
     let time = humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + Duration::from_secs(unix_seconds));
     time.to_string().replace(['-', ':'], "")
@@ -102,6 +97,7 @@ impl Shipping {
     pub fn new(
         ShippingRecords { targets, shipments, schedules, remotes, mirrors, moves, departures, damage }: ShippingRecords,
         keys: &Keys,
+        now: Instant,
     ) -> Self {
         let remotes = remotes.iter().map(|(&number, it)| unlock(keys, number, &it.remote));
         let targets = targets.iter().map(|(&number, it)| unlock(keys, number, &it.target));
@@ -117,20 +113,18 @@ impl Shipping {
                 .collect(),
             ..Self::default()
         };
-        shipments.into_iter().for_each(|(id, record)| shipping.insert(id, record));
+        let mut shipments = Vec::from_iter(shipments);
+        shipments.sort_by_key(|(_, record)| record.since);
+        shipments.into_iter().for_each(|(id, record)| shipping.insert(id, record, now));
         shipping
     }
 
-    fn insert(&mut self, id: ShipmentId, record: ShipmentRecord) {
-        if record.end.is_none() {
-            self.under_way.insert(id, Progress { done_bytes: record.saved_bytes, ..Progress::default() });
-            match &record.job {
-                Job::BackUp(job) if job.cut.is_none() => {}
-                Job::Restore { .. } | Job::Hydrate(_) => self.to_lease.push_front(id),
-                _ => self.to_lease.push_back(id),
-            }
-        }
+    fn insert(&mut self, id: ShipmentId, record: ShipmentRecord, now: Instant) {
+        let has_ended = record.end.is_some();
         self.records.insert(id, record);
+        if !has_ended {
+            self.enqueue(id, now);
+        }
     }
 
     fn target(&self, name: &str) -> Result<&Target, AdminError> {
@@ -196,6 +190,12 @@ impl ControllerState {
         }
     }
 
+    /// A schedule waits, without a snapshot, while its target has more backups waiting than there is room left for all others.
+    fn takes_scheduled_backups(&self, target: &str) -> bool {
+        let lane = queues::Lane { class: queues::Class::Backup, peer: target.into() };
+        self.shipping.under_way.len() + self.shipping.queues.length_of(&lane) < MAX_UNDER_WAY_FOR_SCHEDULES
+    }
+
     fn add_shipment(&mut self, gate: Gate<11>, id: ShipmentId, target: String, job: Job) {
         self.free_identifier(id);
         let (since, (pin, may_be_whole, saved_bytes, end, ended_unix_seconds)) =
@@ -212,7 +212,7 @@ impl ControllerState {
             ended_unix_seconds,
         };
         self.draw_pin(&mut record);
-        self.shipping.insert(id, record);
+        self.shipping.insert(id, record, self.cx.now);
         self.save_shipment(id);
         self.tell_movers();
     }
@@ -240,11 +240,7 @@ impl ControllerState {
     }
 
     fn end_shipment(&mut self, id: ShipmentId, outcome: Result<(), AdminError>) {
-        let Shipping { under_way, to_lease, leases, .. } = &mut self.shipping;
-        under_way.remove(&id).expect("a shipment ends once");
-        to_lease.retain(|&it| it != id);
-        leases.retain(|_, lease| lease.shipment != id);
-
+        self.shipping.dequeue(id);
         let ended_unix_seconds =
             Added::if_switched_on(self.cell.cluster_version(), self.shipping.unix_seconds);
         let record = self.shipping.record_mut(id);

@@ -17,7 +17,6 @@ use weir_wire::{Warning, warning};
 use super::ControllerState;
 use crate::records::{BackupScheduleRecord, Closed, Contents, Job, ShipmentRecord, VolumeRecord};
 
-const STALLED_AFTER: Duration = Duration::from_secs(300);
 /// A backup may take half of its interval, and at least this long.
 const LEAST_GRACE: Duration = Duration::from_secs(300);
 pub(super) const NO_MOVER: &str = "no mover is running";
@@ -60,10 +59,6 @@ impl ControllerState {
                 (kind, Some(job.volume.clone()))
             }
         };
-        let setback = progress.and_then(|it| match self.shipping.movers.is_empty() {
-            true => Some(NO_MOVER.into()),
-            false => Some(it.setback.as_ref()?.1.clone()),
-        });
         let total_bytes = record.total_bytes();
         let done_bytes = match record.end {
             Some(Ok(())) => total_bytes,
@@ -75,22 +70,12 @@ impl ControllerState {
             backup: record.backup_name().into(),
             target: record.copy_job().and_then(|job| job.remote.as_ref()).unwrap_or(&record.target).clone(),
             volume,
-            mover: self.shipping.leases.values().find(|it| it.shipment == id).map(|it| it.mover.clone()),
+            mover: self.shipping.mover_of(id).cloned(),
             done_bytes,
             total_bytes,
-            setback,
+            setback: self.wait_of(id).filter(|_| self.deleted_volume_of(record).is_none()),
             fault: self.why_it_rests(id).or_else(|| progress?.fault.clone()),
             end: record.end.clone(),
-        }
-    }
-
-    /// Returns why a shipment has been getting nowhere, if that has gone on for long.
-    pub(super) fn stall_of(&self, id: ShipmentId) -> Option<&str> {
-        let (now, since) = (self.cx.now, self.shipping.records[&id].since);
-        let is_old = self.clock.read(now).saturating_sub(since).min(now - self.began) > STALLED_AFTER;
-        match &self.shipping.under_way[&id].setback {
-            Some((since, why)) => (now - *since > STALLED_AFTER).then_some(why),
-            None => (is_old && self.shipping.movers.is_empty()).then_some(NO_MOVER),
         }
     }
 
@@ -101,8 +86,13 @@ impl ControllerState {
 
     /// A deleted volume's is left out.
     fn report_on_backup_schedule(&self, it: &BackupScheduleRecord) -> Option<BackupScheduleReport> {
-        let setback =
-            it.last.filter(|id| self.shipping.under_way.contains_key(id)).and_then(|id| self.stall_of(id));
+        let is_overdue = self.is_overdue(it);
+        let setback = match it.last.filter(|id| self.shipping.under_way.contains_key(id)) {
+            Some(id) if is_overdue => self.wait_of(id),
+            Some(id) => self.stall_of(id),
+            None => (is_overdue && !self.takes_scheduled_backups(&it.target))
+                .then(|| "too many other backups are waiting".into()),
+        };
         Some(BackupScheduleReport {
             volume_id: it.volume,
             volume: self.volumes.name_of(it.volume)?,
@@ -114,8 +104,8 @@ impl ControllerState {
                 _ => Default::default(),
             },
             age_seconds: self.age_of(it).as_secs(),
-            is_overdue: self.is_overdue(it),
-            failure: setback.map(Into::into).or(it.failure.clone()),
+            is_overdue,
+            failure: setback.or(it.failure.clone()),
         })
     }
 

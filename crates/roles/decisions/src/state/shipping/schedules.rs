@@ -205,6 +205,7 @@ impl ControllerState {
         let own = self.backup_schedule(which.0, &which.1)?;
         let (group, not_before) = (self.group_of(own), self.shipping.turns.not_before.get(which));
         let is_due = group.first()?.volume == own.volume
+            && self.takes_scheduled_backups(&own.target)
             && not_before.is_none_or(|&time| self.cx.now >= time)
             && !group.iter().any(|it| self.is_running(it))
             && group.iter().any(|it| self.is_due(it));

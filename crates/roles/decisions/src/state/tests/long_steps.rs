@@ -525,6 +525,55 @@ fn three_thousand_backups_that_are_due_at_once_are_made_a_few_at_a_time() {
 }
 
 #[test]
+fn schedules_that_get_nowhere_leave_room_for_other_shipments() {
+    use weir_commands::shipments::{
+        Backup, BackupKey, Order, Place, SetBackupSchedule, ShipmentId, StartShipment, Target,
+    };
+
+    let (mut rig, gate) = (Rig::new(&[32 << 10; 4]), Gate::early());
+    let (gateway, plan) = (rig.join("g0"), Some(Plan { every_seconds: 3600, keep: 1 }));
+    for name in ["silent", "sound"] {
+        let (address, key) = (weir_host::bucket::Address::Folder(format!("/{name}")), BackupKey([0; 32]));
+        rig.cell
+            .add_target(Target { name: name.into(), address, key, identity: Default::default() })
+            .unwrap();
+    }
+    for nth in 0..6144 {
+        let identity = weir_commands::identities::SnapshotIdentity([0; 16]);
+        let backup = Backup {
+            name: "old@one".into(),
+            place: Place { family: identity, identity },
+            unix_seconds: 0,
+            size_bytes: 1 << 20,
+            policy: copies(2),
+            shared: false,
+            tenant: None,
+            settings: Default::default(),
+        };
+        let target = "silent".into();
+        rig.cell
+            .start_shipment(StartShipment { gate, id: ShipmentId(nth), target, order: Order::Verify(backup) })
+            .unwrap();
+    }
+    let volume = rig.create("v", copies(2)).unwrap();
+    let owner = rig.take_over(gateway, volume, None);
+    for target in ["silent", "sound"].map(String::from) {
+        let (company, may_delete) = Default::default();
+        rig.cell
+            .set_backup_schedule(SetBackupSchedule { gate, volume, target, plan, company, may_delete })
+            .unwrap();
+    }
+    for _ in 0..10 {
+        rig.cell.follow_shipments(7);
+        rig.orders(gateway).into_iter().for_each(|order| rig.cut(owner, order.id, &[]));
+    }
+    let names = Vec::from_iter(
+        rig.cell.volumes.snapshots_of("v").map(|it| rig.cell.volumes[it].record.info.name.clone()),
+    );
+    assert!(matches!(&names[..], [only] if only.starts_with("v@to-sound")), "{names:?}");
+}
+
+#[test]
 fn a_dead_node_is_lost_although_the_leader_keeps_changing() {
     let mut rig = Rig::new(&[64; 5]);
     rig.cell.cx.config.rebuild_after = Duration::from_secs(60);

@@ -12,7 +12,7 @@ use std::rc::{Rc, Weak};
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
 use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
-use weir_wire::types::writers::{IN_BACKGROUND, READ_ONLY};
+use weir_wire::types::writers::{IN_BACKGROUND, READ_ONLY, THIS_IS_GATEWAY, WHICH_GATEWAY};
 
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening, session};
@@ -66,6 +66,9 @@ impl Catalog for Visit {
     }
 
     async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Export, ExportInfo), Unavailable> {
+        if name == WHICH_GATEWAY {
+            return Err(Unavailable::Refused([THIS_IS_GATEWAY, &self.front.locator.config.name].concat()));
+        }
         let mut export = exports::open(&self.front, client, without_class(name)).await?;
         export.is_background = name.ends_with(IN_BACKGROUND);
         export.is_read_only |= name.ends_with(READ_ONLY);

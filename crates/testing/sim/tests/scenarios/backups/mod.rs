@@ -32,6 +32,7 @@ fn with_disk(movers: usize) -> (Site, Disk) {
     let site = Site::new(0, Shape { movers, ..Shape::roomy(5) });
     let disk = site.create("disk", 40 * MIB + 512);
     site.scribble(&disk, 20);
+    [0, 16 * MIB, 40 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 512));
     [MIB, 17 * MIB, 33 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 4096));
     (site, disk)
 }

@@ -6,13 +6,13 @@ use weir_admin::backups::Shipment;
 use weir_sim::Machine::{Gateway, Mover};
 use weir_sim::Shape;
 use weir_sim::backups::{Disk, Site};
+use weir_wire::WarningCode;
 
 use super::{MIB, back_up, is_done_within, look_at, start_backup, start_mover, with_disk, write};
 use crate::SECOND;
 use crate::slow_link::slow_link;
 
 #[test]
-#[should_panic(expected = "a mover without a gateway has kept a backup")]
 fn a_backup_passes_from_a_mover_whose_gateway_is_dead_to_a_sound_one() {
     let (site, disk) = with_disk(2);
     let cluster = &site.cluster;
@@ -47,7 +47,6 @@ fn is_read_within(site: &Site, disk: &Disk, seconds: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a mover without the mount has kept an instant restore")]
 fn an_instant_restore_passes_from_a_mover_that_has_lost_its_mount_to_a_sound_one() {
     let (site, disk, _) = restored_without_mover(1);
     let (cluster, bare) = (&site.cluster, site.cluster.bucket.beneath());
@@ -59,7 +58,6 @@ fn an_instant_restore_passes_from_a_mover_that_has_lost_its_mount_to_a_sound_one
 }
 
 #[test]
-#[should_panic(expected = "one dead link has stopped a guest beside a sound mover")]
 fn a_hydrating_guest_goes_on_if_one_of_two_movers_cannot_reach_its_gateway() {
     let (site, disk, started) = restored_without_mover(2);
     let Site { cluster, client } = &site;
@@ -75,7 +73,6 @@ fn a_hydrating_guest_goes_on_if_one_of_two_movers_cannot_reach_its_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "the restore has begun again")]
 fn a_restore_goes_on_from_where_it_was_if_its_mover_is_restarted_at_once() {
     const SECTIONS: u64 = 256;
     let site = Site::new(0, Shape { movers: 1, ..Shape::roomy(5) });
@@ -96,7 +93,6 @@ fn a_restore_goes_on_from_where_it_was_if_its_mover_is_restarted_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "an import over a slow link never ends")]
 fn an_import_of_an_export_ends_on_a_slow_link() {
     let site = Site::new(0, Shape { movers: 1, ..Shape::roomy(5) });
     let (cluster, source) = (&site.cluster, site.create("disk", 6 * MIB));
@@ -111,4 +107,47 @@ fn an_import_of_an_export_ends_on_a_slow_link() {
         site.check_holds(&Disk::new("new", source.contents.take()));
     }
     assert!(is_done, "an import over a slow link never ends");
+}
+
+#[test]
+fn status_says_within_a_minute_that_the_only_mover_cannot_reach_a_hydrating_guest_s_gateway() {
+    let (site, disk, _) = restored_without_mover(1);
+    let cluster = &site.cluster;
+    write(&site, &disk, 0, 4096);
+    cluster.partition(Mover(0), Gateway(1));
+    cluster.ensure_running(Mover(0));
+    cluster.world.run_for(60 * SECOND);
+    let status = cluster.status();
+    let warning = status.warning(WarningCode::HydrationHeldUp).unwrap();
+    assert!(warning.message.contains("cannot reach the volume's gateway"), "{warning:?}");
+    cluster.heal();
+    assert!(is_read_within(&site, &disk, 20));
+}
+
+#[test]
+fn a_backup_passes_from_a_mover_whose_gateway_freezes_and_the_next_ones_pass_it_by() {
+    let (site, disk) = with_disk(2);
+    let cluster = &site.cluster;
+    cluster.process(Mover(1)).crash();
+    cluster.process(Gateway(0)).pause();
+    let started = start_backup(&site, &disk.name);
+    cluster.wait_until("a lease", || look_at(&site, &started).mover.as_deref() == Some("m0"));
+    cluster.ensure_running(Mover(1));
+    assert!(is_done_within(&site, &started, 60 * SECOND));
+    for _ in 0..8 {
+        cluster.world.run_for(20 * SECOND);
+        assert!(is_done_within(&site, &start_backup(&site, &disk.name), 5 * SECOND));
+    }
+}
+
+#[test]
+fn a_command_is_answered_by_the_mover_that_has_the_mount() {
+    let (site, disk) = with_disk(1);
+    let (Site { cluster, client }, bare) = (&site, site.cluster.bucket.beneath());
+    back_up(&site, &disk);
+    start_mover(cluster, Rc::new(move |_| Ok(Rc::new(bare.clone()))));
+    for _ in 0..8 {
+        cluster.world.run_for(61 * SECOND);
+        assert_eq!(cluster.wait("a list", client.list_backups(Site::TARGET, None)).unwrap().len(), 1);
+    }
 }

@@ -4,12 +4,15 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use weir_admin::backups::Import;
+use weir_admin::backups::{Import, NewBackupSchedule};
+use weir_admin::volumes::Create;
+use weir_commands::schedules::Plan;
 use weir_commands::shipments::Target;
 use weir_core::{CellId, Policy};
 use weir_host::bucket::Address;
 use weir_sim::Machine::{Controller, Mover};
-use weir_sim::backups::Site;
+use weir_sim::backups::{Disk, Site};
+use weir_sim::mirrors::{EAST, Pair, WEST};
 use weir_sim::{Cluster, Shape};
 use weir_wire::ErrorCode;
 use weir_world::SimBucket;
@@ -22,7 +25,6 @@ use crate::{MILLISECOND, SECOND, plain_client};
 const IMAGE: &str = "file:///vault/disk.raw";
 
 #[test]
-#[should_panic(expected = "imports that wait for room have stopped another cell's backup")]
 fn a_backup_goes_on_while_two_imports_wait_for_room_in_another_cell() {
     let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
     let (Site { cluster, client }, disk) = (&site, site.create_in(Some(CellId(1)), "disk", MIB, false));
@@ -44,7 +46,6 @@ fn a_backup_goes_on_while_two_imports_wait_for_room_in_another_cell() {
 }
 
 #[test]
-#[should_panic(expected = "a silent target has held up a backup to a sound one")]
 fn a_backup_to_a_sound_target_goes_on_while_another_target_is_silent() {
     let site = Site::without_target(Cluster::new(0, Shape::roomy(5)));
     let Site { cluster, client } = &site;
@@ -66,10 +67,16 @@ fn a_backup_to_a_sound_target_goes_on_while_another_target_is_silent() {
     cluster.world.run_for(3 * SECOND);
     let is_done = is_done_within(&site, &start_backup(&site, "disk-0"), 60 * SECOND);
     assert!(is_done, "a silent target has held up a backup to a sound one");
+
+    cluster.world.run_for(55 * SECOND);
+    let all = cluster.wait("a list", client.list_shipments()).unwrap();
+    let reasons =
+        Vec::from_iter(all.into_iter().filter(|it| it.target == "far").map(|it| it.setback.unwrap()));
+    let count = |words| reasons.iter().filter(|it| it.contains(words)).count();
+    assert_eq!((count("finished no part"), count("waits for its turn")), (4, 8), "{reasons:?}");
 }
 
 #[test]
-#[should_panic(expected = "an import has used up the credit that guests need")]
 fn guests_go_on_without_controllers_beside_an_import() {
     let site = Site::new(0, Shape { movers: 1, ..Shape::of_mebibytes(&[64; 5]) });
     let (cluster, host) = (&site.cluster, site.client.host());
@@ -102,11 +109,10 @@ fn guests_go_on_without_controllers_beside_an_import() {
     assert!(goes_on, "an import has used up the credit that guests need");
 }
 
-/// The count is of the whole world, in which nothing else grows much. A mover may take 1 GiB.
+/// The count is of the whole world, so it includes the gateway and what the nodes store.
 #[test]
-#[should_panic(expected = "the mover and the gateway have swollen")]
 fn guests_that_boot_from_many_instant_restores_take_a_bounded_amount_of_memory() {
-    const MOST_BYTES: isize = 1536 << 20;
+    const MOST_BYTES: isize = 1 << 30;
     let site = Site::new(0, Shape { movers: 1, ..Shape::of_mebibytes(&[128; 5]) });
     let (cluster, source) = (&site.cluster, site.create("disk", 16 * MIB));
     for at in (0..16).map(|nth| nth * MIB) {
@@ -114,7 +120,7 @@ fn guests_that_boot_from_many_instant_restores_take_a_bounded_amount_of_memory()
         cluster.wait("a write", source.write(site.client.host(), at..at + MIB, ones, false));
     }
     let backup = back_up(&site, &source).name;
-    let names = Vec::from_iter((0..64).map(|nth| format!("vm-{nth}")));
+    let names = Vec::from_iter((0..256).map(|nth| format!("vm-{nth}")));
     let starts =
         cluster.wait("the starts", join_all(names.iter().map(|it| site.restore_instantly(&backup, it))));
     cluster.process(Mover(0)).crash();
@@ -132,4 +138,51 @@ fn guests_that_boot_from_many_instant_restores_take_a_bounded_amount_of_memory()
         assert!(cluster.world.elapsed() < deadline, "the reads have no answer");
     }
     assert!(is_bounded(), "the mover and the gateway have swollen");
+}
+
+#[test]
+fn with_four_thousand_backups_due_a_mirror_keeps_its_rpo_and_an_instant_restore_s_guest_reads_within_a_second()
+ {
+    let sites = Pair::sites(
+        0,
+        [(); 2].map(|()| Shape { movers: 1, flash_bytes: 64 * MIB, ..Shape::of_mebibytes(&[512; 5]) }),
+    );
+    let disks = vec![sites[EAST].create("vm", 40 * MIB)];
+    let pair = Pair::new(sites, disks);
+    let site @ Site { cluster, client } = &pair.sites[WEST];
+    cluster.wait("a target", client.add_target(Site::target())).unwrap();
+    let source = site.create("disk", 40 * MIB);
+    write(site, &source, 39 * MIB, 4096);
+    let backup = back_up(site, &source).name;
+    cluster.bucket.slow_down(50 * MILLISECOND);
+
+    let names = Vec::from_iter((0..4096).map(|nth| format!("due-{nth}")));
+    let create = Create { names: names.clone(), ..Site::creating("", MIB) };
+    cluster.wait("the volumes", client.create_volumes(&client.new_request(), create)).unwrap();
+    cluster.process(Mover(0)).crash();
+    let plan = Some(Plan { every_seconds: 86_400, keep: 1 });
+    for group in names.chunks(64).map(|it| Vec::from_iter(it.iter().map(Into::into))) {
+        let new = NewBackupSchedule { target: Site::TARGET, plan, is_apart: false, may_delete: false };
+        cluster.wait("a schedule", client.set_backup_schedules(&group, new)).unwrap();
+    }
+    let waiting = || cluster.status().backups.get().unwrap().shipments;
+    cluster.wait_until("the backups to fall due", || {
+        cluster.world.run_for(SECOND);
+        waiting() >= 4096
+    });
+    cluster.ensure_running(Mover(0));
+    pair.wait("the first copy", pair.catch_up());
+
+    cluster.wait("a start", site.restore_instantly(&backup, "new")).unwrap();
+    let (restored, began) = (Disk::new("new", source.contents.take()), cluster.world.elapsed());
+    cluster.wait("a read", restored.check(client.host(), 39 * MIB..39 * MIB + 4096));
+    let took = cluster.world.elapsed() - began;
+    assert!(took < SECOND, "the first read has taken {took:?}");
+    for _ in 0..12 {
+        pair.wait("writes", pair.scribble(3));
+        cluster.world.run_for(SECOND);
+        let report = pair.wait("a report", pair.report(WEST));
+        assert!(!report.is_overdue, "{report:?}");
+    }
+    assert!((4000..4096).contains(&waiting()), "{} shipments are left", waiting());
 }

@@ -48,7 +48,6 @@ fn next_lag(pair: &Pair, id: MirrorId) -> Option<f64> {
 }
 
 #[test]
-#[should_panic(expected = "two long copies have starved another mirror")]
 fn an_idle_mirror_keeps_its_rpo_beside_two_long_copies() {
     // No section of the long copies arrives for over 40 s.
     let pair = pair_with_link(100 << 30, 50_000);
@@ -64,7 +63,6 @@ fn an_idle_mirror_keeps_its_rpo_beside_two_long_copies() {
 }
 
 #[test]
-#[should_panic(expected = "a first copy over a slow link never arrives")]
 fn a_first_copy_arrives_over_a_slow_link() {
     // The copy takes 84 s at this rate, which is its share of 6 Mbit/s among seven.
     let bytes_per_second = 100_000;

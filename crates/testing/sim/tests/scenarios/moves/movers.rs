@@ -1,14 +1,15 @@
 //! A move goes on for as long as any mover can carry it out.
 
+use std::rc::Rc;
+
 use weir_sim::Machine::{Gateway, Mover};
 use weir_sim::Shape;
 use weir_sim::backups::Site;
 
-use super::{start, written};
+use super::{SECOND_CELL, start, written};
 use crate::SECOND;
 
 #[test]
-#[should_panic(expected = "a mover without a gateway has kept a move")]
 fn a_move_passes_from_a_mover_whose_gateway_is_dead_to_a_sound_one() {
     let site = Site::new(0, Shape { cells: 2, movers: 2, ..Shape::roomy(8) });
     let Site { cluster, client } = &site;
@@ -23,4 +24,30 @@ fn a_move_passes_from_a_mover_whose_gateway_is_dead_to_a_sound_one() {
         end.map(Result::unwrap).inspect(|()| site.check_holds(disk)).is_some()
     });
     assert!(all_end, "a mover without a gateway has kept a move");
+}
+
+#[test]
+fn a_move_is_refused_while_the_only_mover_names_another_gateway_than_it_has() {
+    let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::roomy(8) });
+    let (Site { cluster, client }, disk) = (&site, written(&site, "a"));
+    cluster.process(Mover(0)).crash();
+    let (process, nbd) = (cluster.world.start("m1"), Gateway(0).nbd_address());
+    let config = weir_mover::Config {
+        name: "m1".into(),
+        cluster: cluster.shape.front_addresses(),
+        gateway: "typo".into(),
+        nbd,
+    };
+    let bucket = cluster.bucket.clone();
+    let running = weir_mover::run(
+        process.host(),
+        config,
+        Rc::new(move |_| Ok(Rc::new(bucket.open()))),
+        Default::default(),
+    );
+    process.spawn(async { match running.await {} });
+    cluster.world.run_for(15 * SECOND);
+    let why = cluster.wait("an order", client.move_volume(&"a".into(), SECOND_CELL)).map(drop).unwrap_err();
+    assert!(why.message.contains("--gateway"), "{why}");
+    site.check_holds(&disk);
 }

@@ -116,7 +116,7 @@ impl ControllerState {
             let (Job::BackUp(job), true) = (&mut record.job, is_new) else { continue };
             (job.volume, job.is_base, job.base) = (volume, false, None);
             record.since = by_own_clock(record.since).unwrap_or(now);
-            self.shipping.insert(id, record);
+            self.shipping.insert(id, record, self.cx.now);
             self.save_shipment(id);
         }
         for it in absent {

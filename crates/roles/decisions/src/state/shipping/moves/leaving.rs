@@ -75,7 +75,7 @@ impl ControllerState {
         }
         let head = self.present_head(volume)?;
         self.check_can_leave(head)?;
-        self.check_has_mover()?;
+        self.check_has_mover_with_gateway()?;
         self.check_is_settled()?;
         if self.shipping.moves.count(true) >= MAX_MOVES {
             return Err(refusal!(Busy, "{MAX_MOVES} volumes are leaving the cell already"));
