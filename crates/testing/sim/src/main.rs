@@ -133,6 +133,9 @@ struct Kind {
     /// Guests use volumes that are being restored or imported, while every process dies.
     #[arg(long, group = "twist")]
     hydration: bool,
+    /// Backups, restores and a mirror go on for forty days, with slow links, hung targets and full cells.
+    #[arg(long, group = "twist")]
+    forty_days: bool,
 }
 
 impl Kind {
@@ -144,6 +147,7 @@ impl Kind {
             _ if self.backups => weir_sim::backups::run_with_backups(seed),
             _ if self.buckets => weir_sim::backups::run_with_bucket_faults(seed),
             _ if self.hydration => weir_sim::backups::run_with_hydration(seed),
+            _ if self.forty_days => weir_sim::mirrors::run_for_forty_days(seed),
             _ if self.moves => weir_sim::moves::run_with_moves(seed),
             _ if self.mixed => weir_sim::run_mixed(seed),
             _ if self.nonsense => weir_sim::run_with_nonsense(seed),
@@ -182,6 +186,7 @@ impl Kind {
             (self.mixed, "--mixed"),
             (self.nonsense, "--nonsense"),
             (self.hydration, "--hydration"),
+            (self.forty_days, "--forty-days"),
             (self.resting, "--resting"),
             (self.commands, "--commands"),
             (self.lifelike, "--lifelike"),

@@ -70,6 +70,14 @@ fn a_hydrating_volume_reads_as_its_source_and_its_writes() {
 }
 
 #[test]
+fn for_forty_days_every_shipment_ends_once_its_fault_has_and_a_mirror_keeps_its_rpo() {
+    for seed in drawn(0..1) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::mirrors::run_for_forty_days(seed));
+        assert!(outcome.is_ok(), "replay with: {} --forty-days", replay_command(seed));
+    }
+}
+
+#[test]
 fn volumes_that_move_between_cells_lose_nothing() {
     for seed in drawn(0..8) {
         let outcome = std::panic::catch_unwind(|| weir_sim::moves::run_with_moves(seed));

@@ -1,7 +1,9 @@
 //! A VM goes back and forth between two sites, while every process of both dies.
 
+mod forty_days;
 mod pair;
 
+pub use forty_days::run_for_forty_days;
 pub use pair::{EAST, Pair, State, WEST};
 use rand::Rng;
 use weir_core::CellId;
