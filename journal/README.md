@@ -405,9 +405,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An import mixed two disks, and reported success](bugs/import-mixed-two-disks.md)
 - [An import spent the credit of an outage](bugs/import-spends-the-credit.md)
 - [A volume in use was deleted or rolled back without --force (L11)](bugs/in-use-at-a-silent-gateway.md)
-- [Instant restores swell the mover and the gateway](bugs/instant-restores-swell-the-mover.md)
-- [An interrupted purge left a moved volume's old copy](bugs/interrupted-purge-left-the-old-copy.md)
 - [Instant restores swelled the mover and the gateway](bugs/instant-restores-swell-the-mover.md)
+- [An interrupted purge left a moved volume's old copy](bugs/interrupted-purge-left-the-old-copy.md)
 - [The only client of a shared volume was disconnected (P61)](bugs/joined-ranges.md)
 - [A change of TLS key made Linux drop its path](bugs/key-update-drops-path.md)
 - [After `verify` had found damage, the next 30 backups inherited it](bugs/known-damage-was-inherited.md)
