@@ -291,7 +291,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A crew waited for a thread that had never begun](bugs/crew-waited-for-a-thread-that-never-began.md)
 - [CreateVolume changed a volume that it should have refused](bugs/csi-changes-an-existing-volume.md)
 - [Damage under a hydrating guest went unreported](bugs/damage-under-a-guest-was-unreported.md)
-- [Open: a damaged standby is mended only if its cell has room for it twice](bugs/damaged-standby-needs-room-twice.md)
+- [A damaged standby was mended only if its cell had room for it twice](bugs/damaged-standby-needs-room-twice.md)
 - [What waited for one cell held up the others (P52)](bugs/dead-cell-holds-room.md)
 - [A dead gateway kept a detached volume in use](bugs/dead-gateway-holds-a-detached-volume.md)
 - [One dead link stopped a hydrating guest](bugs/dead-link-stops-a-hydrating-guest.md)
@@ -338,7 +338,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An erased store said that a volume had been deleted](bugs/erased-store-denies-by-identifier.md)
 - [An erased store turned NVMe hosts away for good](bugs/erased-store-denies-hosts.md)
 - [An evicted NVMe host wrote on](bugs/evicted-host-writes-on.md)
-- [Open: a site that has lost a volume's map cannot fail back](bugs/failback-needs-a-lost-map.md)
+- [A site that had lost a volume's map could not fail back](bugs/failback-needs-a-lost-map.md)
 - [A change of controller forgot which guests had been refused (P143)](bugs/failover-forgets-refusals.md)
 - [A scrub or a move put what one node had forged in the place of true pieces (S2)](bugs/false-piece-believed.md)
 - [A half-full cell was warned that a loss could stop its writes](bugs/false-warning-of-a-loss.md)
@@ -372,6 +372,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Writes stopped if an outage began while a credit was being replaced](bugs/gap-in-credit.md)
 - [Reads stopped if an outage began during a change of recorders](bugs/gap-in-the-roll.md)
 - [Garbage was miscounted where blocks compress unequally](bugs/garbage-among-zeros.md)
+- [Open: a gateway keeps to a cell that has been replaced](bugs/gateway-keeps-to-a-replaced-cell.md)
 - [A gateway leaked for each request that waited for a cap, and for each snapshot that it had served (H12)](bugs/gateway-leaks.md)
 - [Any tenant could exhaust a gateway's memory (S3)](bugs/gateway-memory.md)
 - [Any tenant could stall the others on its gateway, whatever its cap (S4)](bugs/gateway-stalls.md)
@@ -564,11 +565,12 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A restore erased every store below its etcd prefix (P49)](bugs/restore-above-other-stores.md)
 - [A restore or a standby came back as an open volume of zeros (F17)](bugs/restore-became-an-empty-volume.md)
 - [An instant restore took writes before its backup was pinned](bugs/restore-before-its-pin.md)
+- [A restore ended well although its volume had lost blocks](bugs/restore-ended-well-with-lost-blocks.md)
 - [After a restore, one encoded extent hung its whole volume (M12)](bugs/restore-hangs-the-volume.md)
 - [A restore served older bytes, with no error](bugs/restore-in-silence.md)
 - [A restore wiped another cell's metadata (M6)](bugs/restore-into-wrong-cell.md)
 - [After a restore, writes from before the backup read as older bytes (M5)](bugs/restore-serves-old-bytes.md)
-- [Restored clones do not fit](bugs/restored-clones-do-not-fit.md)
+- [Restored clones did not fit](bugs/restored-clones-do-not-fit.md)
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)

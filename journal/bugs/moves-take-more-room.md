@@ -29,8 +29,15 @@ A volume of 200 MiB needed 1,000 in its new cell.
 
 `status_proposes_a_move_out_of_a_full_cell_and_a_full_one_takes_none` began to fail when other changes had shifted its timing. The volume's size came from its last checkpoint. Its sealed extents now count too.
 
-## Open: a template for each clone
+## A template for each clone
 
 A template and ten clones took 114 MiB before a drain, and 963 after it. It takes a template whose snapshot has been deleted, or has moved to a third cell first.
-A deleted snapshot has no name, so no mover can open it, and each clone is copied whole. The fix needs an export of such a snapshot for movers, with a hold that keeps it from passing to its last child. It has not been tried.
-`clones_of_a_deleted_snapshot_still_share_it_after_their_moves` is expected to fail.
+
+**Cause.** A deleted snapshot has no name, so no mover could open it, and each clone was copied whole.
+
+**Fix.** Such a snapshot still has its map and all its blocks. When a clone leaves and others stay, the cell lists it again under a closed volume `template-...`, from where it is lent like any other. It is deleted again once no move is under way. Nobody can open or clone it meanwhile.
+
+**Other options.** An export without a name would have needed a second path through lookups, holds and claims. To let a drain move the template last would have mended one of the two cases. To build each clone on the sibling that has arrived before it would keep that one's data after its purge.
+
+**Cost.** The other cell gets the whole template, with the blocks that every clone has overwritten, as the first cell had it.
+The test is `clones_of_a_deleted_snapshot_still_share_it_after_their_moves`, which failed before.

@@ -19,6 +19,7 @@ mod pace;
 mod remotes;
 mod replica;
 pub mod section;
+mod sharing;
 mod shipment;
 mod silence;
 pub mod vault;

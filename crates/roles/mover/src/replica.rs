@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, select, try_join_all};
 use weir_commands::copies::{AskToRead, CopyWork};
 use weir_commands::shipments::Setback;
 use weir_core::compat::Gate;
@@ -21,11 +21,34 @@ use crate::volume::{Export, Filling, Snapshot};
 const ASK_FOR_PACE_EVERY: Duration = Duration::from_secs(1);
 /// The next gateway is tried after this.
 const OPENED_WITHIN: Duration = Duration::from_secs(10);
+/// What a volume has lost is found to within so many blocks.
+const LOST_AT_LEAST: usize = 16;
 
-struct Replica<'a> {
-    volume: Filling<'a>,
+pub struct Replica<'a> {
+    pub volume: Filling<'a>,
     /// The sections in which whatever the volume has is compared with the snapshot.
-    compared: Range<u64>,
+    pub compared: Range<u64>,
+}
+
+impl Replica<'_> {
+    /// Returns what the volume has of these blocks, and leaves out those that it has lost.
+    async fn read_present(&self, section: u64, blocks: Vec<u16>) -> Result<Parcel> {
+        let read = async |some: &[u16]| match self
+            .volume
+            .export
+            .read(section, &some.iter().copied().collect())
+            .await
+        {
+            Err(Setback::Final(_)) => Ok(None),
+            found => found.map(Some),
+        };
+        if let Some(all) = read(&blocks).await? {
+            return Ok(all);
+        }
+        // A read that fails takes long, so all are made at once.
+        let parts = try_join_all(blocks.chunks(LOST_AT_LEAST).map(&read)).await?;
+        Ok(parts.into_iter().flatten().flatten().collect())
+    }
 }
 
 impl Sink for Replica<'_> {
@@ -41,14 +64,8 @@ impl Sink for Replica<'_> {
     async fn write(&self, section: u64, (): (), mut parcel: Parcel) -> Result<()> {
         let export = &self.volume.export;
         if self.compared.contains(&section) {
-            match export.read(section, &parcel.keys().copied().collect()).await {
-                // What the volume has lost is written again.
-                Err(Setback::Final(_)) => {}
-                present => {
-                    let present = present?;
-                    parcel.retain(|block, data| present[block] != *data);
-                }
-            }
+            let present = self.read_present(section, parcel.keys().copied().collect()).await?;
+            parcel.retain(|block, data| present.get(block) != Some(data));
         }
         let zeros = parcel.iter().filter(|(_, data)| data.is_empty()).map(|(&block, _)| block).collect();
         export.trim(section, &zeros).await?;

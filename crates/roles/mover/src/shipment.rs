@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use weir_commands::shipments::{Backup, Base, BucketWork, Finding, Found, Question, Setback, Target, Work};
+use weir_commands::shipments::{
+    Backup, Base, BucketWork, Finding, Found, Question, Setback, Sharing, Target, Work,
+};
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
@@ -11,8 +13,9 @@ use crate::hydration::{hydrate, import};
 use crate::job::Job;
 use crate::mover::{Mover, Result};
 use crate::remotes;
-use crate::replica::replicate;
+use crate::replica::{Replica, replicate};
 use crate::section::SECTION_BYTES;
+use crate::sharing::{InCommon, WithZeros, as_plain_failure};
 use crate::vault::{Reader, Vault, Writer};
 use crate::volume::{Export, Filling, Snapshot, foreign_sections};
 
@@ -30,10 +33,24 @@ async fn use_bucket(job: &Job, target: &Target, work: BucketWork) -> Result<()> 
     vault.check_label().await?;
     match work {
         BucketWork::BackUp { backup, export, base } => back_up(job, &vault, &backup, &export, base).await,
-        BucketWork::Restore { backup, export, copies, from_bytes, pin } => {
+        BucketWork::Restore { backup, export, copies, from_bytes, pin, sharing } => {
             let restore = async |source: &Reader| {
                 let export = Export::open(&mover.host, &mover.config.nbd, pace, &export).await?;
-                copy(job, source, &Filling { export, copies }, from_bytes..backup.size_bytes).await
+                let (volume, rest) = (Filling { export, copies }, from_bytes..backup.size_bytes);
+                match sharing.get() {
+                    None | Some(Sharing::Nothing) => copy(job, source, &volume, rest).await,
+                    Some(Sharing::MakesTemplate(sibling)) => {
+                        let common =
+                            InCommon(source, Reader::open(&vault, sibling).await.map_err(as_plain_failure)?);
+                        copy(job, &common, &volume, rest).await
+                    }
+                    Some(&Sharing::BeginsAsTemplate(bytes)) => {
+                        let compared = 0..bytes.div_ceil(SECTION_BYTES);
+                        let source =
+                            WithZeros { source, sections: compared.clone(), size_bytes: backup.size_bytes };
+                        copy(job, &source, &Replica { volume, compared }, rest).await
+                    }
+                }
             };
             Reader::pinning(&vault, &backup, pin.get().copied(), restore).await
         }

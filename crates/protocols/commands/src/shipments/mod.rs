@@ -514,6 +514,7 @@ pub enum BucketWork {
         copies: u8,
         from_bytes: u64,
         pin: Added<12, ShipmentId>,
+        sharing: Added<12, Sharing>,
     },
     Verify {
         backup: Backup,
@@ -526,6 +527,16 @@ pub enum BucketWork {
         /// It only clears away an unfinished backup.
         spares_whole: Added<12, ()>,
     },
+}
+
+/// What a restore has to do with the template of its backup's family.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sharing {
+    Nothing,
+    /// It fills a template, with the blocks that its backup has in common with this one.
+    MakesTemplate(Box<Backup>),
+    /// Its volume begins as a template of so many bytes, and gets only what differs.
+    BeginsAsTemplate(u64),
 }
 
 /// An earlier backup of the same family, whose snapshot the cell still has.

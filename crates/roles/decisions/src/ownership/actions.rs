@@ -84,7 +84,7 @@ impl Action {
             Self::ChangeAttachments | Self::Lend | Self::Close => is_going,
             Self::GrantRight => state == ChangingTenant,
             Self::Cut => is_going || matches!(state, Hydrating | Flattening),
-            Self::Clone => state == Closed(ClosedFor::Arriving),
+            Self::Clone => matches!(state, Closed(ClosedFor::Arriving | ClosedFor::Template)),
             Self::RollBack | Self::Grow => is_closed || matches!(state, ChangingTenant | Vacated),
             Self::Flatten => is_closed || state == Vacated,
             Self::Alter | Self::ForceRename | Self::Hold => is_moving || state == Vacated,
@@ -165,7 +165,7 @@ fn why_closed(purpose: ClosedFor) -> &'static str {
         ClosedFor::Mirror => "is not the primary of its mirror: see `weir mirror list`",
         ClosedFor::Leaving => "is moving to another cell: see `weir volume move --help`",
         ClosedFor::Arriving => "is the unfinished copy of one that is moving here",
-        ClosedFor::Template => "only keeps the template of volumes that have moved here",
+        ClosedFor::Template => "only keeps the template of volumes that are moved or restored",
     }
 }
 

@@ -10,7 +10,7 @@ use weir_commands::mirrors::MirrorId;
 use weir_commands::moves::MoveId;
 use weir_commands::schedules::Plan;
 use weir_commands::shipments::hydration::Source;
-use weir_commands::shipments::{Backup, Place, ShipmentId, Target};
+use weir_commands::shipments::{Backup, Place, Sharing, ShipmentId, Target};
 use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
@@ -136,6 +136,8 @@ pub enum Job {
         backup: Backup,
         volume: String,
         id: Option<VolumeId>,
+        /// This is decided before a mover first gets it.
+        sharing: Added<12, Sharing>,
     },
     Verify(Backup),
     Delete {
@@ -165,6 +167,8 @@ pub struct CopyJob {
     pub snapshot: Original,
     pub base: Option<Original>,
     pub compared: Range<u64>,
+    /// It has begun with a snapshot that has lost blocks, and writes those again.
+    pub mends: Added<12, ()>,
     /// The name of the snapshot that commits it. The volume's part is as it was at the start.
     pub name: String,
     pub hold: Option<String>,

@@ -268,6 +268,13 @@ impl VersionTree {
         Outcome { freed: None, inheritance: self.dissolve_if_needless(id) }
     }
 
+    /// Makes a hidden version a snapshot again. It has kept all that it held.
+    pub fn reveal(&mut self, id: VolumeId) {
+        let version = self.versions.get_mut(&id).expect("the version exists");
+        assert_eq!(version.kind, VersionKind::Hidden);
+        version.kind = VersionKind::Snapshot;
+    }
+
     /// Makes a head the root of a tree of its own. It must refer only to extents that it keeps.
     pub fn detach(&mut self, head: VolumeId) -> Outcome {
         let version = self.remove(head);

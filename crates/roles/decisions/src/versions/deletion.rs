@@ -65,7 +65,26 @@ impl Versions {
         self.follow_departure(cx, sessions, volumes, parent, outcome.inheritance)
     }
 
-    /// Does the same for a version without children whose extents are still there. They pass to the new `remains`.
+    /// Undoes the deletion of a snapshot that is hidden, under a name that is free and whose volume exists.
+    pub fn reveal(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        volumes: &mut Volumes,
+        id: VolumeId,
+        name: String,
+    ) {
+        // While it was hidden, only its children have asked for a policy.
+        volumes.set_policy(id, self.policy_of_keeper(volumes, id));
+        self.tree.reveal(id);
+        self.note_departure_for_policies();
+        volumes.forget_eviction(id);
+        volumes.revise(cx, sessions, id, |info| (info.name, info.is_deleted) = (name, false));
+        volumes.set_listed(id, true);
+        self.save_version(cx, volumes, id);
+    }
+
+    /// Deletes a version without children whose extents are still there. They pass to the new `remains`.
     #[must_use]
     pub fn delete_leaving_remains(
         &mut self,

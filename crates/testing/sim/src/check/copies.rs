@@ -3,7 +3,7 @@
 use weir_commands::admin::ForgetNode;
 use weir_commands::snapshots::volume_name_of;
 use weir_core::compat::Added;
-use weir_core::{CellId, ExtentId};
+use weir_core::{CellId, ExtentId, Root};
 use weir_decisions::records::Records;
 use weir_wire::ErrorCode;
 use weir_wire::types::Extent;
@@ -22,6 +22,8 @@ pub struct Footing {
     pub lost_pieces: usize,
     /// It has guests' blocks, and not just a part of a map.
     pub is_large: bool,
+    /// It has the checkpoint from which the volume itself is opened.
+    pub has_checkpoint: bool,
 }
 
 impl Cluster {
@@ -48,6 +50,10 @@ impl Cluster {
 
 pub(crate) fn footings_in(records: &Records, name: &str) -> Vec<Footing> {
     let own = records.volumes.values().filter(|it| it.is_listed && volume_name_of(&it.info.name) == name);
+    let head = own.clone().find(|it| !it.info.is_snapshot);
+    let summary = head.and_then(|it| Root::decode(&it.checkpoint)).unwrap_or_default().summary;
+    let lineage = head.map(|it| records.versions[&it.info.id].lineage());
+    let checkpoint = summary.first().and_then(|it| lineage?.id_of(it.extent()));
     let versions = Vec::from_iter(own.map(|it| &records.versions[&it.info.id]));
     let describe = |(&id, extent): (&ExtentId, &Extent)| {
         let (scheme, nodes) = (extent.layout.scheme(), extent.layout.nodes());
@@ -57,6 +63,7 @@ pub(crate) fn footings_in(records: &Records, name: &str) -> Vec<Footing> {
             spare_pieces: scheme.width() - scheme.data_pieces(),
             lost_pieces: extent.layout.nodes().filter(|it| records.nodes[it].forgotten).count(),
             is_large: matches!(extent.state, weir_wire::types::ExtentState::Sealed { slots: 32.. }),
+            has_checkpoint: checkpoint == Some(id),
         }
     };
     let seen = records.extents.iter().filter(|&(&id, it)| versions.iter().any(|by| is_seen_by(by, id, it)));

@@ -10,6 +10,7 @@ use weir_commands::copies::{CopyWork, Original};
 use weir_commands::shipments::{ClaimShipments, ShipmentId};
 use weir_commands::snapshots::parse_snapshot_name;
 use weir_core::VolumeId;
+use weir_core::compat::Added;
 use weir_wire::{AdminError, ErrorClass, refusal};
 
 use super::leases::BETWEEN_TRIES;
@@ -24,7 +25,8 @@ pub struct CopyOrder {
     /// With none, the original is in this cluster.
     pub remote: Option<String>,
     pub snapshot: Original,
-    /// The snapshot here, of any volume, that is most like the original. It is not used if it has lost blocks.
+    /// The snapshot here, of any volume, that is most like the original. If it has lost blocks, it is used only
+    /// for a standby that has no room to begin again.
     pub begin_with: Option<VolumeId>,
     /// If this has the same identity as that, only the difference is read. Otherwise all is read, and only what differs is written.
     pub base: Option<Original>,
@@ -63,7 +65,12 @@ impl ControllerState {
         self.check_takes_copy(head)?;
 
         // A volume cannot shrink, and a difference would not bring lost blocks back. So it begins empty then.
-        let begin_with = begin_with.filter(|&it| self.wholeness_of(it) != Wholeness::Damaged);
+        let damaged = begin_with.filter(|&it| self.wholeness_of(it) == Wholeness::Damaged);
+        let is_mended = damaged.is_some_and(|it| remote.is_some() && self.must_be_mended_in_place(it));
+        let mends =
+            if is_mended { Added::if_switched_on(self.cluster_version(), ()) } else { Added::default() };
+        let begin_with = begin_with.filter(|_| damaged.is_none() || mends.get().is_some());
+        let base = base.filter(|_| damaged.is_none());
         let start =
             begin_with.and_then(|it| self.original(it)).filter(|it| it.size_bytes <= snapshot.size_bytes);
         let base = base.filter(|base| start.as_ref().is_some_and(|it| it.identity == base.identity));
@@ -76,8 +83,18 @@ impl ControllerState {
         }
         self.note_contents(head, Contents::PartOf(id));
         let hold = hold.map(Into::into);
-        let job =
-            CopyJob { head, remote, snapshot, base, compared, name, hold, made: None, shipped_bytes: 0 };
+        let job = CopyJob {
+            head,
+            remote,
+            snapshot,
+            base,
+            compared,
+            mends,
+            name,
+            hold,
+            made: None,
+            shipped_bytes: 0,
+        };
         self.add_shipment(gate, id, String::new(), Job::Copy(Box::new(job)));
         Ok(())
     }
@@ -106,7 +123,12 @@ impl ControllerState {
             Some(it) if it.closed.get().is_none_or(|it| it.contents != Contents::PartOf(id)) => {
                 "is used otherwise now"
             }
-            Some(_) if self.has_lost_footing(job.head) => "has lost data: see `weir status`",
+            Some(_)
+                if self.has_lost_footing(job.head)
+                    && (job.mends.get().is_none() || self.can_no_longer_be_mended(job.head)) =>
+            {
+                "has lost data: see `weir status`"
+            }
             Some(_) => return Ok(()),
         };
         Err(refusal!(VolumeChanged, "the volume of {} {why}", job.name))

@@ -207,6 +207,9 @@ impl ControllerState {
         if self.shipping.records[&id].backup_job().is_some() && !self.begin_backup(id) {
             return Err("it waits for the backup that it will build on");
         }
+        if !self.decide_on_sharing(id) {
+            return Err("it waits for the template that it will share");
+        }
         let record = &self.shipping.records[&id];
         let (from_bytes, pin) = (record.saved_bytes, record.pin);
         let target = self.shipping.target(&record.target).cloned().map_err(|_| "its target is gone");
@@ -219,12 +222,12 @@ impl ControllerState {
                 let (export, backup) = cut.ok_or("it waits for its snapshot")?;
                 BucketWork::BackUp { export, backup, base }
             }
-            Job::Restore { backup, id: volume, .. } => {
+            Job::Restore { backup, id: volume, sharing, .. } => {
                 let is_ready = |_: &_| self.check_can_restore(record, Duration::ZERO).is_ok();
                 let volume = volume.filter(is_ready).ok_or(VOLUME)?;
                 let copies = self.volumes[volume].record.info.policy.copies();
                 let export = self.attach_mover(id, volume, mover).ok_or(VOLUME)?;
-                BucketWork::Restore { backup, export, copies, from_bytes, pin }
+                BucketWork::Restore { backup, export, copies, from_bytes, pin, sharing }
             }
             Job::Verify(backup) => BucketWork::Verify { backup, from_bytes, pin },
             Job::Delete { name, place } => {

@@ -16,7 +16,7 @@ impl ControllerState {
     pub(super) fn is_remembered(&self, id: ShipmentId) -> bool {
         self.shipping.records.get(&id).is_some_and(|record| {
             !self.is_past_its_hour(record)
-                || self.unfinished_volume_of(id).is_some_and(|it| it.is_listed && it.request == id.0)
+                || self.unfinished_volume_of(id).is_some_and(|it| it.is_listed && it.naming_request() == id.0)
         })
     }
 

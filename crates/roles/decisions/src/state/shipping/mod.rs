@@ -27,6 +27,7 @@ mod remotes;
 mod reports;
 mod restores;
 mod schedules;
+mod sharing;
 mod soundness;
 mod targets;
 mod waits;
@@ -84,6 +85,7 @@ pub struct Shipping {
     unix_seconds: u64,
     next_shipment: ShipmentId,
     turns: schedules::Turns,
+    template_cuts: sharing::Cuts,
     /// This changes whenever a mover may have something new to do.
     news: u64,
 }
@@ -170,7 +172,12 @@ impl ControllerState {
             }
             Order::Restore { backup, volume, is_instant: false } => {
                 self.check_can_name(&volume)?;
-                check_backup_name(&backup.name).map(|()| Job::Restore { backup, volume, id: None })?
+                check_backup_name(&backup.name).map(|()| Job::Restore {
+                    backup,
+                    volume,
+                    id: None,
+                    sharing: Added::default(),
+                })?
             }
             Order::Verify(backup) => check_backup_name(&backup.name).map(|()| Job::Verify(backup))?,
             Order::Delete { name, place } => {

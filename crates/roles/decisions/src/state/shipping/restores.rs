@@ -64,7 +64,7 @@ impl ControllerState {
     }
 
     pub(super) fn check_can_restore(&self, record: &ShipmentRecord, age: Duration) -> Result<(), AdminError> {
-        let Job::Restore { volume, id, backup } = &record.job else { return Ok(()) };
+        let Job::Restore { volume, id, backup, .. } = &record.job else { return Ok(()) };
         let why = match id.map(|id| self.volumes.get(id).map(|it| &it.record).filter(|it| it.is_listed)) {
             None if age > CREATED_WITHIN => "has not been created",
             Some(None) => "has been deleted",
@@ -72,6 +72,7 @@ impl ControllerState {
                 "may have lost some of what was written to it"
             }
             Some(Some(it)) if it.info.size_bytes < backup.size_bytes => "is too small",
+            Some(Some(it)) if self.has_lost_footing(it.info.id) => "has lost data: see `weir status`",
             _ => return Ok(()),
         };
         Err(refusal!(VolumeChanged, "volume '{volume}' {why}").volume(volume))
@@ -81,7 +82,9 @@ impl ControllerState {
         let is_fenced = self.detach_mover(volume);
         if is_whole {
             assert!(is_fenced, "a mover could still write to the restored volume {volume}");
-            self.open_volume(volume);
+            if !self.volumes[volume].record.is_closed_for(ClosedFor::Template) {
+                self.open_volume(volume);
+            }
         }
     }
 }

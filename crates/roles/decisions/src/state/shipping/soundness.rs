@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use weir_core::size::Size;
-use weir_core::{ExtentId, VolumeId};
+use weir_core::{ExtentId, Location, Root, VolumeId};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -57,13 +57,49 @@ impl ControllerState {
     /// Whether a volume that is being copied into has lost a part of itself, or of the snapshot that it has begun with.
     /// If that is its map or its log, no gateway can open it, and its mover would wait for good.
     pub(super) fn has_lost_footing(&self, head: VolumeId) -> bool {
-        let tree = self.versions.tree();
-        let mut ancestors = std::iter::successors(tree[head].parent(), |&it| tree[it].parent());
-        let base = ancestors.find(|&it| self.volumes.listed_snapshot(it).is_some());
+        let (tree, base) = (self.versions.tree(), self.base_of(head));
         let is_lost = |id: ExtentId| self.nodes.has_too_few_left(&self.extents[&id].layout);
         self.volumes.awaits_acceptance(self.cx.now, head)
             || self.repairs.critical_in(tree[head].lineage()).any(is_lost)
             || base.is_some_and(|it| self.wholeness_of(it) == Wholeness::Damaged)
+    }
+
+    /// The snapshot that commits a copy is not listed until that has ended.
+    fn base_of(&self, head: VolumeId) -> Option<VolumeId> {
+        let tree = self.versions.tree();
+        let mut ancestors = std::iter::successors(tree[head].parent(), |&it| tree[it].parent());
+        ancestors.find(|&it| self.volumes.listed_snapshot(it).is_some())
+    }
+
+    /// Whether no gateway will ever open a version, since an operator has given up the nodes of its checkpoint.
+    pub(super) fn has_lost_its_map(&self, id: VolumeId) -> bool {
+        let (lineage, root) =
+            (self.versions.tree()[id].lineage(), Root::decode(&self.volumes[id].record.checkpoint));
+        let is_lost = |at: Location| {
+            let extent = self.extents.id_in(lineage, at.extent()).and_then(|it| self.extents.get(&it));
+            extent.is_some_and(|it| {
+                let left = it.layout.nodes().filter(|&node| !self.nodes[node].record.forgotten);
+                left.count() < it.layout.scheme().data_pieces()
+            })
+        };
+        root.is_some_and(|root| (0..root.summary_slots()).any(|nth| root.places_of(nth).all(is_lost)))
+    }
+
+    /// Whether a snapshot that has lost blocks can be mended only by writing those again, for lack of room for a second copy.
+    pub(super) fn must_be_mended_in_place(&self, snapshot: VolumeId) -> bool {
+        let Some(record) = self.volumes.listed_snapshot(snapshot).map(|it| &it.record) else { return false };
+        let held_bytes = record.stored_bytes.max(record.holding.kept_bytes + record.holding.inherited_bytes);
+        held_bytes > self.writable_bytes(record.info.policy.copies()) && !self.has_lost_its_map(snapshot)
+    }
+
+    /// Does as [`Self::has_lost_footing`] for a volume that is expected to lack some of the snapshot that it has begun with.
+    pub(super) fn can_no_longer_be_mended(&self, head: VolumeId) -> bool {
+        let version = &self.versions.tree()[head];
+        let is_own = |id: &ExtentId| self.versions.keeper_of(&self.extents, *id) == head;
+        let is_lost = |id: ExtentId| self.nodes.has_too_few_left(&self.extents[&id].layout);
+        self.volumes.awaits_acceptance(self.cx.now, head)
+            || self.repairs.critical_in(version.lineage()).filter(is_own).any(is_lost)
+            || !self.base_of(head).is_some_and(|it| self.must_be_mended_in_place(it))
     }
 
     /// Fails if a copy has lost blocks, or may have. Only the second is worth waiting for.

@@ -46,7 +46,7 @@ const TABLE: [(Action, &str); 25] = [
     (Action::GrantRight, "xxxxxxxx......"),
     (Action::Snapshot, "xxxxx.xxxx...."),
     (Action::Cut, "......xxxx...."),
-    (Action::Clone, "...x.........."),
+    (Action::Clone, "...xx........."),
     (Action::RollBack, "xxxxxx.x......"),
     (Action::Grow, "xxxxxx.x......"),
     (Action::Flatten, "xxxxx..x......"),

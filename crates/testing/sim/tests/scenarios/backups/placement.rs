@@ -1,7 +1,8 @@
 //! Restores and imports find a cell that takes them, and fit into it.
 
 use weir_admin::Client;
-use weir_commands::admin::GetStatus;
+use weir_admin::backups::Restore;
+use weir_commands::admin::{GetStatus, ListVolumes};
 use weir_commands::shipments::{ListTargets, RemoveTarget};
 use weir_core::CellId;
 use weir_sim::Machine::{Controller, Directory, Mover};
@@ -97,7 +98,6 @@ fn restores_and_imports_pass_a_drained_cell_by() {
 }
 
 #[test]
-#[should_panic(expected = "the restored clones do not fit")]
 fn the_backups_of_a_cell_s_clones_fit_into_an_equal_cell() {
     let shape = Shape { movers: 1, ..Shape::roomy(5) };
     let lost = Site::new(0, shape.clone());
@@ -119,4 +119,45 @@ fn the_backups_of_a_cell_s_clones_fit_into_an_equal_cell() {
     assert!(restored > 0);
     clones[..restored].iter().for_each(|it| heir.check_holds(it));
     assert!(restored == clones.len(), "the restored clones do not fit: only {restored} have come back");
+}
+
+#[test]
+fn restored_clones_that_share_a_template_each_hold_their_own_backup_and_the_template_goes_after_them() {
+    for seed in 0..4 {
+        let site = Site::new(seed, Shape { movers: 1, cells: 1 + seed as usize % 2, ..Shape::roomy(10) });
+        let (Site { cluster, client }, golden) = (&site, site.create("golden", 40 * MIB + 512));
+        site.scribble(&golden, 30);
+        let clones = site.clones_of(&golden, &["a", "b", "c", "d"]);
+        site.grow(&clones[3], 20 * MIB);
+        clones.iter().for_each(|it| site.scribble(it, 10));
+        let made = Vec::from_iter(clones.iter().map(|it| back_up(&site, it)));
+        let names = ["w", "x", "y", "z"];
+        let restores = made.iter().zip(names).map(async |(it, name)| {
+            let restore = || Restore { cell: Some(CellId(0)), ..Site::restoring(&it.name, name) };
+            site.ship(async |request| client.restore_backup(request, restore()).await).await.unwrap()
+        });
+        cluster.wait("the restores", futures::future::join_all(restores));
+        let has_template =
+            || cluster.ask(&ListVolumes).iter().any(|it| it.info.name.starts_with("template-"));
+        assert!(has_template());
+        made.iter().zip(names).for_each(|(it, name)| site.check_and_delete(name, it));
+        cluster.wait_until("the template to go", || !has_template());
+    }
+}
+
+#[test]
+fn a_restore_whose_volume_loses_data_on_the_way_fails() {
+    let site = Site::new(0, Shape { movers: 1, ..Shape::of_mebibytes(&[128; 9]) });
+    let (Site { cluster, client }, disk) = (&site, site.create("disk", 1 << 30));
+    (0..64).for_each(|nth| write(&site, &disk, nth * 16 * MIB, MIB / 4));
+    let restore = Site::restoring(&back_up(&site, &disk).name, "new");
+    cluster.bucket.slow_down(SECOND);
+    let started = cluster.wait("a start", client.restore_backup(&client.new_request(), restore)).unwrap();
+    let sealed = || cluster.footings_of(CellId(0), "new").into_iter().find(|it| it.is_large);
+    cluster.wait_until("some data", || sealed().is_some());
+    cluster.process(Mover(0)).pause();
+    assert!(!super::look_at(&site, &started).state.has_ended());
+    cluster.lose(&sealed().unwrap().nodes);
+    cluster.process(Mover(0)).resume();
+    cluster.wait("its end", client.await_shipments(vec![started], &|_, _| ())).unwrap_err();
 }

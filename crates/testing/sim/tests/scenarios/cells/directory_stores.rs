@@ -853,6 +853,24 @@ fn a_directory_takes_an_empty_store_for_a_cell_that_is_gone_and_then_the_cell_s_
 
 #[test]
 fn a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_been_dismissed() {
+    assert!(create(&with_cell_1_replaced(), "other", 0));
+}
+
+#[test]
+#[should_panic(expected = "a running gateway does not serve the new cell")]
+fn a_running_gateway_serves_the_volumes_of_a_cell_that_has_been_replaced() {
+    let cluster = with_cell_1_replaced();
+    (1..cluster.shape.nodes()).step_by(2).for_each(|node| cluster.destroy(node));
+    cluster.heal();
+    cluster.wait_until("a volume", || create(&cluster, "new", 1));
+    cluster.world.run_for(60 * SECOND);
+    let is_served = opens(&cluster, "new") == Some(true);
+    cluster.restart(Machine::Gateway(0));
+    cluster.wait_until("a restarted gateway to serve it", || opens(&cluster, "new") == Some(true));
+    assert!(is_served, "a running gateway does not serve the new cell");
+}
+
+fn with_cell_1_replaced() -> Cluster {
     let cluster = two_cells();
     let volumes = ["a", "b"].map(|name| cluster.create_volume(name, 8, copies(2), false));
     let volume = volumes.iter().find(|it| cluster.report_on(it).info.id.cell == CellId(1)).unwrap();
@@ -875,7 +893,8 @@ fn a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_be
     assert_eq!(cluster.ask_cell(1, &DismissObjection { gate, name }), Ok(true));
     cluster.restart(Controller(1));
     cluster.world.run_for(30 * SECOND);
-    assert!(create(&cluster, "other", 0));
+    drop(guest);
+    cluster
 }
 
 fn run_cell_1_on_an_empty_store_for_a_while(cluster: Cluster) {

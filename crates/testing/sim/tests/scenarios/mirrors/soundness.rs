@@ -62,7 +62,8 @@ fn a_standby_that_has_lost_blocks_is_opened_by_an_end_only_once_it_has_fetched_t
 }
 
 fn destroy_the_newest_map(cluster: &Cluster) {
-    cluster.lose(&cluster.footings_of(CellId(0), "a").into_iter().rfind(|it| !it.is_large).unwrap().nodes);
+    cluster
+        .lose(&cluster.footings_of(CellId(0), "a").into_iter().find(|it| it.has_checkpoint).unwrap().nodes);
     (0..cluster.shape.gateways).for_each(|it| cluster.restart(Gateway(it)));
 }
 
@@ -83,7 +84,6 @@ fn a_standby_that_loses_its_map_during_a_round_is_fetched_again() {
 }
 
 #[test]
-#[should_panic(expected = "the failback does not end")]
 fn a_failback_ends_although_the_old_site_has_lost_its_map() {
     let pair = filled_pair();
     let east = &pair.sites[EAST].cluster;
@@ -94,10 +94,36 @@ fn a_failback_ends_although_the_old_site_has_lost_its_map() {
         pair.catch_up().await;
     };
     east.world.try_block_on(120 * SECOND, failback).expect("the failback does not end");
+    pair.wait("a switchover", pair.switch_over());
 }
 
 #[test]
-#[should_panic(expected = "the standby is not mended")]
+fn a_failback_keeps_the_unsent_writes_of_the_volumes_that_have_not_lost_their_maps() {
+    let shape = || Shape { movers: 1, ..Shape::roomy(12) };
+    // The other volume may have had a part of itself on the same nodes.
+    let is_spared = |seed| {
+        let sites = Pair::sites(seed, [shape(), shape()]);
+        let disks = ["a", "b"].map(|name| sites[EAST].create(name, MIB)).into();
+        let pair = Pair::new(sites, disks);
+        pair.disks.iter().for_each(|it| write(&pair, it, 0, 4096));
+        check_is_exact(&pair);
+        pair.wait("a failover", pair.fail_over());
+        let east = &pair.sites[EAST].cluster;
+        destroy_the_newest_map(east);
+        if east.footings_of(CellId(0), "b").iter().any(|it| it.lost_pieces > it.spare_pieces) {
+            return false;
+        }
+        pair.wait("a failback", pair.change(EAST, super::parts::FAIL_BACK)).unwrap();
+        let unsent =
+            pair.wait("a list", pair.snapshots(EAST)).into_iter().filter(|it| it.contains("@unsent-"));
+        assert_eq!(String::from_iter(unsent.map(|it| it[..1].to_owned())), "b");
+        pair.wait("a switchover", pair.switch_over());
+        true
+    };
+    assert!((0..8).any(is_spared));
+}
+
+#[test]
 fn a_standby_that_takes_over_half_of_its_cell_is_mended() {
     let shapes = [[256; 9], [64; 9]].map(|it| Shape { movers: 1, ..Shape::of_mebibytes(&it) });
     let sites = Pair::sites(0, shapes);
@@ -109,6 +135,7 @@ fn a_standby_that_takes_over_half_of_its_cell_is_mended() {
     destroy_a_part(west);
     west.world.run_for(3 * SECOND);
     west.world.try_block_on(120 * SECOND, pair.catch_up()).expect("the standby is not mended");
+    pair.wait("a switchover", pair.switch_over());
 }
 
 #[test]

@@ -71,16 +71,19 @@ fn snapshots_on_several_branches_share_as_much_after_a_move() {
 }
 
 #[test]
-#[should_panic(expected = "each clone has a copy of its own")]
 fn clones_of_a_deleted_snapshot_still_share_it_after_their_moves() {
     let (site, names) = (two_cells(), ["a", "b", "c"]);
     let golden = written(&site, "golden");
     fill(&site, &golden, 3);
-    site.clones_of(&golden, &names);
+    let clones = site.clones_of(&golden, &names);
     site.cluster.wait("a deletion", site.client.ensure_snapshot_deleted(&"golden@v1".into(), false)).unwrap();
     let before = used_bytes(&site, 0);
     names.iter().for_each(|it| move_to(&site, it, SECOND_CELL));
     assert!(used_bytes(&site, 1) < 2 * before, "each clone has a copy of its own");
+    clones.iter().for_each(|it| site.check_holds(it));
+    let is_lent =
+        || site.cluster.records_of(0).unwrap().volumes.values().any(|it| it.is_listed && it.info.is_snapshot);
+    site.cluster.wait_until("the snapshot to be deleted again", || !is_lent());
 }
 
 #[test]

@@ -169,7 +169,7 @@ fn a_move_whose_copy_loses_its_map_on_the_way_fails_and_opens_the_volume() {
     cluster.wait_until("the first snapshot", || copy().is_some());
     cluster.process(Mover(0)).crash();
     cluster.world.run_for(2 * SECOND);
-    let map = cluster.footings_of(SECOND_CELL, &copy().unwrap()).into_iter().rfind(|it| !it.is_large);
+    let map = cluster.footings_of(SECOND_CELL, &copy().unwrap()).into_iter().find(|it| it.has_checkpoint);
     cluster.lose(&map.unwrap().nodes);
     (0..cluster.shape.gateways).for_each(|it| cluster.restart(Gateway(it)));
     cluster.ensure_running(Mover(0));

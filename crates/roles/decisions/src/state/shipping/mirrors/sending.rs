@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_commands::holds::MIRROR_HOLD;
 use weir_commands::mirrors::{
     DescribeForMirror, Described, Description, Founding, Letter, MirrorId, Offer, Part, Reply, Ticket,
     check_group, check_rpo,
@@ -177,8 +178,14 @@ impl ControllerState {
         let ticket = Ticket(rand::Rng::random(&mut self.cx.rng));
         if let Some(point) = self.cut_state(id, ticket, &name) {
             let since = point.asked_at;
+            // Without a volume that has lost its map this is no state, and the others' snapshots are left to the operator.
+            let (gate, members) = (self.mirror(id).record.gate, self.mirror(id).record.members.len());
+            let is_whole = point.snapshots.len() == members;
+            for &snapshot in point.snapshots.iter().filter(|_| !is_whole) {
+                self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, MIRROR_HOLD, false);
+            }
             self.change_record(id, |it| {
-                it.points.push(Point { is_unsent: true, ..point });
+                it.points.extend(is_whole.then_some(Point { is_unsent: true, ..point }));
                 it.members.iter_mut().for_each(|it| it.shipped_bytes = 0);
                 (it.fresh_at, it.since) = (None, since);
             });
@@ -216,7 +223,11 @@ impl ControllerState {
         name: &str,
     ) -> Result<Option<Vec<VolumeId>>, AdminError> {
         if cut.call.is_none() {
-            let (heads, mirror) = (self.all_heads_of(id)?, self.mirror(id));
+            let (mut heads, mirror) = (self.all_heads_of(id)?, self.mirror(id));
+            heads.retain(|&it| mirror.record.part != Part::Rejoining || !self.has_lost_its_map(it));
+            if heads.is_empty() {
+                return Ok(Some(Vec::new()));
+            }
             let is_primary = mirror.record.part == Part::Primary;
             if self.cx.now < mirror.next_round_at
                 || !is_primary && !heads.iter().all(|&it| self.is_fenced(it))
@@ -236,7 +247,7 @@ impl ControllerState {
             .volumes
             .snapshots_of(&self.volumes[head].record.info.name)
             .filter_map(|it| self.volumes[it].record.holds.get());
-        holds.filter(|it| it.0.contains_key(weir_commands::holds::MIRROR_HOLD)).count()
+        holds.filter(|it| it.0.contains_key(MIRROR_HOLD)).count()
     }
 
     /// A snapshot turns overwrites into new blocks, so a mirror that gets nowhere must not keep one while room runs out.
@@ -259,13 +270,7 @@ impl ControllerState {
             return false;
         }
         let gate = self.mirror(id).record.gate;
-        self.volumes.hold_for_shipment(
-            &mut self.cx,
-            gate,
-            snapshot,
-            weir_commands::holds::MIRROR_HOLD,
-            false,
-        );
+        self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, MIRROR_HOLD, false);
         self.delete_snapshots(&[snapshot]).is_ok()
     }
 

@@ -166,6 +166,7 @@ impl ControllerState {
             self.shipping.moves.cuts.insert(id, call);
             return Ok(());
         };
+        let _unless_it_is_copied_whole = self.lend_deleted_template(gate, head);
         let manifest = self.manifest_of(head, last[0])?;
         for snapshot in held_for(&manifest) {
             self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, &hold_of(id), true);

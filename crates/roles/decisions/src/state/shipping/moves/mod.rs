@@ -7,7 +7,7 @@ mod checks;
 mod draining;
 mod handover;
 mod leaving;
-mod templates;
+pub(super) mod templates;
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,4 +1,5 @@
 //! A clone that arrives begins as this cell's copy of its template. If there is none, one is made in a closed volume of its own.
+//! A template that has been deleted is lent from such a volume too, for as long as clones are leaving.
 
 use std::time::Duration;
 
@@ -10,20 +11,28 @@ use weir_commands::shipments::ShipmentId;
 use weir_commands::volumes::ClosedFor;
 use weir_core::compat::Gate;
 use weir_core::{FlashClass, VolumeId};
+use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use crate::records::{Closed, Contents, Manifest, VolumeRecord};
+use crate::records::{Closed, Contents, Manifest, VersionKind, VolumeRecord};
 use crate::state::shipping::copies::CopyOrder;
 use crate::state::shipping::soundness::Wholeness;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
+/// The own name of a deleted snapshot while it is lent.
+const LENT: &str = "lent";
 
 pub(super) enum Start {
     /// The snapshot here that a copy begins with, and the one over there that it is compared with.
     With(Option<VolumeId>, Option<Original>),
     /// That shipment is making the template.
     After(ShipmentId),
+}
+
+/// Its clones may want different things of flash, and may have different tenants.
+pub(in crate::state::shipping) fn settings_of_template(clone: &VolumeInfo) -> Settings {
+    Settings { flash: FlashClass::Auto, tenant: None, ..Settings::of(clone) }
 }
 
 impl ControllerState {
@@ -86,7 +95,7 @@ impl ControllerState {
         })
     }
 
-    fn holders(&self) -> impl Iterator<Item = &VolumeRecord> {
+    pub(in crate::state::shipping) fn holders(&self) -> impl Iterator<Item = &VolumeRecord> {
         self.volumes.listed_heads().map(|it| &it.record).filter(|it| it.is_closed_for(ClosedFor::Template))
     }
 
@@ -99,30 +108,65 @@ impl ControllerState {
 
     /// Returns the lasting identifier of a volume that can take the template. Nobody can foresee its name, and take that first.
     fn empty_holder_like(&mut self, gate: Gate<11>, manifest: &Manifest) -> Result<VolumeId, AdminError> {
-        // Its clones may want different things of flash, and may have different tenants.
-        let settings = Settings { flash: FlashClass::Auto, tenant: None, ..Settings::of(&manifest.info) };
+        let settings = settings_of_template(&manifest.info);
         if let Some(spare) = self.holders().find(|it| self.is_spare(it) && Settings::of(&it.info) == settings)
         {
             return Ok(spare.lasting_id());
         }
+        self.new_holder(gate, manifest.info.size_bytes, settings)
+    }
+
+    pub(in crate::state::shipping) fn new_holder(
+        &mut self,
+        gate: Gate<11>,
+        size_bytes: u64,
+        settings: Settings,
+    ) -> Result<VolumeId, AdminError> {
         let name = format!("template-{:016x}", self.cx.rng.random::<u64>());
-        let holder = self.create_with(gate, name, manifest.info.size_bytes, settings)?;
+        let holder = self.create_with(gate, name, size_bytes, settings)?;
         self.close_empty(gate, holder, ClosedFor::Template);
         Ok(holder)
     }
 
-    /// Deletes the copies of templates from which no volume comes any more.
+    /// Gives a name to the deleted snapshot that a leaving volume shares with others that stay, so that a mover can read it.
+    pub(super) fn lend_deleted_template(&mut self, gate: Gate<11>, head: VolumeId) -> Result<(), AdminError> {
+        Gate::<12>::open(self.cluster_version())?;
+        let (tree, own) = (self.versions.tree(), self.renamed_with(head));
+        let is_shared = |&id: &VolumeId| {
+            tree.subtree(id).any(|it| !own.contains(&it) && self.volumes[it].is_listed_head())
+        };
+        // The first snapshot that is carried has only ancestors that all the others have too.
+        let first = self.volumes.snapshots_by_age(&self.volumes[head].record.info.name).first().copied();
+        let ancestors = std::iter::successors(tree[first.unwrap_or(head)].parent(), |&it| tree[it].parent());
+        let hidden = ancestors.take_while(|&it| tree[it].kind() == VersionKind::Hidden).find(is_shared);
+        let Some(id) = hidden.filter(|&it| self.volumes[it].record.identity.get().is_some()) else {
+            return Ok(());
+        };
+        let info = &self.volumes[head].record.info;
+        let holder =
+            self.new_holder(gate, self.volumes[id].record.info.size_bytes, settings_of_template(info))?;
+        let name = format!("{}@{LENT}", self.volumes[holder].record.info.name);
+        self.versions.reveal(&mut self.cx, &mut self.sessions, &mut self.volumes, id, name);
+        Ok(())
+    }
+
+    /// Deletes the copies of templates from which no volume comes any more, and hides those that have been lent.
     pub(super) fn sweep_templates(&mut self) {
-        let (now, moves) = (self.cx.now, &mut self.shipping.moves);
-        if now < moves.next_sweep_at || !moves.records.is_empty() || !self.cx.config.has_directory {
+        let now = self.cx.now;
+        if now < self.shipping.moves.next_sweep_at || self.has_moves() || self.may_restores_need_a_template()
+        {
             return;
         }
+        let moves = &mut self.shipping.moves;
         moves.next_sweep_at = now + SWEEP_EVERY;
         moves.failures.retain(|_, (at, _)| now - *at < 10 * SWEEP_EVERY);
         let is_needless = |&head: &VolumeId| {
             let (all, tree) = (self.renamed_with(head), self.versions.tree());
             let has_clones = all.iter().any(|&it| tree.children(it).any(|child| !all.contains(&child)));
-            !has_clones && all.iter().all(|&it| self.check_may_go(it).is_ok())
+            let is_lent = all
+                .iter()
+                .any(|&it| self.volumes[it].record.info.name.split_once('@').is_some_and(|it| it.1 == LENT));
+            (is_lent || !has_clones) && all.iter().all(|&it| self.check_may_go(it).is_ok())
         };
         for head in Vec::from_iter(self.holders().map(|it| it.info.id).filter(is_needless)) {
             let _until_the_next_sweep = self
