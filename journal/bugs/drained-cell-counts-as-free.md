@@ -4,6 +4,6 @@
 
 **The cause.** The status of a cluster adds up all its cells, whether they take volumes or not.
 
-**The fix.** The sum, the dashboard and the capacity that platforms get all take a drained cell's free space as none. The cell's own figures stay, since its remaining volumes can still write there.
+**The fix.** The sum, the dashboard and the capacity that platforms get all take a drained cell's free space as none. Our first fix passed its test and failed the tester's script, since the command prints another field with the same figure. The cell's own figures stay, since its remaining volumes can still write there.
 
 **The test** is `a_drained_cell_does_not_count_as_free_space`, which failed before.

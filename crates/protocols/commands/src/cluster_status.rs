@@ -1,5 +1,7 @@
 //! Adds up the statuses of several cells into one for the cluster.
 
+use std::mem::take;
+
 use weir_wire::{Warning, warning};
 
 use crate::moves::MovesReport;
@@ -23,13 +25,16 @@ impl Status {
         if cells.len() < all.len() { sum.without_claims_of_all() } else { sum }
     }
 
-    /// A cell that is being drained takes no new volume, so its room is not free.
+    /// A cell that is being drained takes no new volume, so its room counts among the reserves.
     pub fn with_room_on_offer(mut self) -> Status {
         if self.moves.get().is_some_and(|it| it.draining_cells > 0) {
             self.free_bytes
                 .values_mut()
                 .chain(self.free_once_striped_bytes.values_mut())
                 .for_each(|it| *it = 0);
+            for space in self.space.values_mut() {
+                space.reserve_bytes += take(&mut space.writable_bytes) + take(&mut space.redundancy_bytes);
+            }
         }
         self
     }

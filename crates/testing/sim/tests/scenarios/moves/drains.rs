@@ -140,7 +140,8 @@ fn a_drained_cell_does_not_count_as_free_space() {
     cluster.world.run_for(5 * SECOND);
     let refusal = try_create(&site, Create { cell: Some(FIRST), ..small_volume("new") });
     assert_eq!(refusal, Err(ErrorCode::CellDraining));
-    let offered = cluster.wait("a status", client.cluster_status()).unwrap().status.free_bytes["3"];
+    let status = cluster.wait("a status", client.cluster_status()).unwrap().status;
+    let offered = status.free_bytes["3"].max(status.space["3"].writable_bytes);
     let usable = cluster.ask_cell(1, &GetStatus).free_bytes["3"];
     assert!(
         offered.abs_diff(usable) < usable / 10,
