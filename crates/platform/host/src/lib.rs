@@ -166,6 +166,12 @@ pub trait Platform: net::Network {
         false
     }
 
+    /// Returns whether to overlook some news, so that the paths are reached which make up for that by asking a controller.
+    /// Only the simulator ever says yes.
+    fn overlooks_news(&self) -> bool {
+        false
+    }
+
     /// Says that an invariant was found broken, and that the damage has been contained without a panic. The
     /// simulator panics all the same, so that no bug passes unseen there.
     fn report_bug(&self, what: &str) {

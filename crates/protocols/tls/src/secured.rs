@@ -150,6 +150,10 @@ impl Platform for Secured {
         self.plain.buggify()
     }
 
+    fn overlooks_news(&self) -> bool {
+        self.plain.overlooks_news()
+    }
+
     fn report_bug(&self, what: &str) {
         self.plain.report_bug(what);
     }

@@ -382,6 +382,7 @@ pub(crate) fn random_conditions(rng: &mut SmallRng) -> Conditions {
         large_read_time: Duration::ZERO,
         overtake_rate: rng.one_of([0.0, 0.2]),
         buggify_rate: rng.one_of([0.0, 0.01, 0.1]),
+        news_is_overlooked: true,
         falling_behind_rate: 0.0,
         // The lease's margin is a fifteenth of it, and two clocks can drift apart.
         max_drift_ppm: rng.one_of([200, 20_000]),

@@ -295,9 +295,10 @@ fn no_wait_in_the_first_outages_is_put_down_to_a_move_between_threads() {
 }
 
 #[test]
-#[should_panic(expected = "waits for the controllers")]
 fn reads_go_on_in_an_outage_although_their_extent_has_just_been_moved() {
-    weir_sim::run_with_outages(84_000_015);
+    for seed in [84_000_015, 84_000_066, 84_000_388] {
+        weir_sim::run_with_outages(seed);
+    }
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct Conditions {
     pub overtake_rate: f64,
     /// How often [`weir_host::Platform::buggify`] says yes.
     pub buggify_rate: f64,
+    /// Whether [`weir_host::Platform::overlooks_news`] says yes as often.
+    pub news_is_overlooked: bool,
     /// How often a thread that asks whether it [is behind](weir_host::Platform::is_behind) falls behind for some milliseconds.
     pub falling_behind_rate: f64,
     /// How many cores each machine says that it has.
@@ -49,6 +51,7 @@ impl Default for Conditions {
             large_read_time: Duration::ZERO,
             overtake_rate: 0.0,
             buggify_rate: 0.0,
+            news_is_overlooked: true,
             falling_behind_rate: 0.0,
             knows_time_of_day: false,
             cores: 8,

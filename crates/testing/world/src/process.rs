@@ -217,6 +217,10 @@ impl Platform for Thread {
         self.process.kernel.chance(self.process.kernel.conditions.borrow().buggify_rate)
     }
 
+    fn overlooks_news(&self) -> bool {
+        self.buggify() && self.process.kernel.conditions.borrow().news_is_overlooked
+    }
+
     fn report_bug(&self, what: &str) {
         let mut expected = self.process.kernel.expected_bugs.borrow_mut();
         expected.as_mut().unwrap_or_else(|| panic!("a broken invariant: {what}")).push(what.into());

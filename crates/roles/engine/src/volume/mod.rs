@@ -286,7 +286,7 @@ impl Volume {
 
     /// Takes the news of a flush or a merge, if it concerns this volume.
     pub fn note_replacement(&self, creator: VolumeId, rectangle: Rectangle, output: Option<&Extent>) {
-        if self.extents.sees(creator, rectangle) && !self.ownership.host.buggify() {
+        if self.extents.sees(creator, rectangle) && !self.ownership.host.overlooks_news() {
             self.extent_reader.take_in_news(rectangle, output);
         }
     }

@@ -105,7 +105,10 @@ fn run_seed(seed: u64, excuses_moves: bool) -> OutageTally {
     let has_moves = Threads::between(1, 1).is_ok_and(|one| one != cluster.shape.gateway_threads)
         && (conditions.buggify_rate > 0.0 || !conditions.poll_cost.is_zero());
     let excuses_moves = excuses_moves && has_moves;
-    cluster.world.adjust(|current| *current = conditions);
+    // A real gateway notices a gap in its news, and mends it while it has a controller.
+    cluster
+        .world
+        .adjust(|current| *current = weir_world::Conditions { news_is_overlooked: false, ..conditions });
     let (volumes, clients, commands, tally) = Default::default();
     let (operator, limits) = (cluster.operator(), Limits::new(cluster.world.host(), has_moves));
     let copies = rng.one_of([[2, 2], [2, 3], [3, 3], [3, 3]]);
