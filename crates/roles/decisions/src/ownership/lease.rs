@@ -152,9 +152,16 @@ impl Lease {
     }
 
     /// Whether the gateway is silent, and the recorders' last lease would end no sooner than is of use if it were recalled now.
-    pub(super) fn is_due_for_recall(&self, now: Instant) -> bool {
-        let is_late = self.end - now <= SHORT_LEASE + LEASE_MARGIN;
-        self.recorded.is_some() && (is_late || self.is_hurried && self.given_until - now <= LEASE_MARGIN)
+    ///
+    /// After an outage every lease is late, and the gateways live on the recorders until they have found the leader. So unless
+    /// somebody is waiting, it takes as long a `silence` as it would have without the outage.
+    pub(super) fn is_due_for_recall(&self, now: Instant, silence: Duration) -> bool {
+        let is_wanted = self.is_hurried && (self.is_late(now) || self.given_until - now <= LEASE_MARGIN);
+        self.recorded.is_some() && (is_wanted || self.is_late(now) && silence >= LEASE - SHORT_LEASE)
+    }
+
+    pub(super) fn is_late(&self, now: Instant) -> bool {
+        self.end - now <= SHORT_LEASE + LEASE_MARGIN
     }
 
     /// Returns what to record, if that is due. `silence` leaves out the controller's own pauses.

@@ -13,10 +13,12 @@ use crate::context::Context;
 use crate::recording::Recording;
 
 impl Sessions {
-    /// Somebody is waiting for one of the session's volumes. If it has been silent for as long as a short lease lasts, it is
-    /// then given no more time than it has been promised.
+    /// Somebody is waiting for one of the session's volumes. If it has been silent for as long as a short lease lasts, or its
+    /// lease is nearly over, it is then given no more time than it has been promised.
     pub(super) fn hurry(&mut self, cx: &Context, id: SessionId) {
-        if let Some(session) = self.all.get_mut(&id).filter(|it| it.silent_for(cx.now) >= SHORT_LEASE) {
+        if let Some(session) = self.all.get_mut(&id)
+            && (session.silent_for(cx.now) >= SHORT_LEASE || session.lease.is_late(cx.now))
+        {
             session.lease.hurry();
         }
     }
@@ -28,7 +30,8 @@ impl Sessions {
             let is_on_record = session.found_silent_at.is_some_and(|it| cx.metadata_version.revision > it);
             match session.lease.extension {
                 Extension::Possible | Extension::Impossible
-                    if is_on_record && session.lease.is_due_for_recall(cx.now) =>
+                    if is_on_record
+                        && session.lease.is_due_for_recall(cx.now, session.silent_for(cx.now)) =>
                 {
                     session.is_vouched_for = false;
                     if session.lease.extension == Extension::Possible {

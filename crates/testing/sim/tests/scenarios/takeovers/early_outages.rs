@@ -252,3 +252,26 @@ fn reads_go_on_if_the_store_is_lost_just_after_a_failover() {
         assert!(read.is_some(), "an outage after {delay:?} has stopped the guest");
     }
 }
+
+/// Meanwhile it has lived on the recorders, so the leader takes its lease for long over.
+#[test]
+fn reads_go_on_in_a_second_outage_although_their_gateway_was_slow_to_find_the_leader() {
+    for (is_paused, delay) in [false, true].into_iter().flat_map(|it| [(it, 1500), (it, 3000)]) {
+        let cluster = Cluster::new(1, Shape { controllers: 1, ..shape(8) });
+        let guest = writer(&cluster, &replicated(&cluster, 2, BLOCKS));
+        if is_paused {
+            cluster.process(Controller(0)).pause()
+        } else {
+            kill_controllers(&cluster)
+        }
+        cluster.world.run_for(20_000 * MILLISECOND);
+        cluster.process(Gateway(0)).pause();
+        cluster.ensure_running(Controller(0));
+        cluster.world.run_for(delay * MILLISECOND);
+        kill_controllers(&cluster);
+        cluster.process(Gateway(0)).resume();
+        cluster.world.run_for(10_000 * MILLISECOND);
+        let read = cluster.world.try_block_on(5000 * MILLISECOND, guest.begin_read(0..8));
+        assert!(read.is_some(), "an outage after {delay} ms has stopped the guest, paused: {is_paused}");
+    }
+}
