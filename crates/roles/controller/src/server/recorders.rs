@@ -139,6 +139,7 @@ impl RecorderLink {
     async fn errand(&self) -> Result<(Errand, Option<Mandate>), Failure> {
         let leader = &self.leader;
         leader.known_to_lead().await.map_err(|_| Failure::Outdated)?;
+        leader.known_to_have_store().await.map_err(|_| Failure::Outdated)?;
         let mut errand = leader.decide(|state| state.errand_to(&self.name));
         // A leader that has lost its store serves nobody, and must not keep another from recovering the cell.
         errand.pace.take_if(|_| leader.leadership.is_absent());

@@ -236,7 +236,6 @@ fn a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout() {
 }
 
 #[test]
-#[should_panic(expected = "has stopped the guest")]
 fn reads_go_on_if_the_store_is_lost_just_after_a_failover() {
     for delay in (0..40).map(|count| count * MILLISECOND) {
         let cluster = Cluster::new(1, shape(8));
