@@ -88,7 +88,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K107 | Tests held only by luck | [Those of late nodes](tests-that-guard.md#tests-that-held-by-luck) try every large node, but one of their assertions still depends on the placement. The flash scenario's heat no longer halves, and [the dashboard's test](flakes.md#what-is-left) takes no screenshot. Real tests still fail if the disks stall for 1.5 s |
 | K108 | Six things were never run | Open. They have not been tried since |
 | K109 | A fast fill got ENOSPC | [Fixed](bugs/fast-fill-is-refused.md) |
-| K110 | An outage within 7 s after a blackout stops guests | [Open](bugs/waits-in-an-outage.md#open-the-first-7-s-after-a-blackout) |
+| K110 | An outage within 7 s after a blackout stops guests | [Fixed](bugs/waits-in-an-outage.md#the-first-7-s-after-a-blackout) |
 | K115 | A full cell refused trims of shared blocks | [Fixed after a rollback](bugs/trims-of-shared-blocks.md#after-a-rollback). After a loss they would stop all writes |
 | K116 | A flattening waited in a full cell | [Fixed](bugs/promised-room-was-taken.md#a-flattening-that-was-accepted-and-never-ended), unless a loss has taken its room |
 | K117 | A drain waited for an old piece of a stripe | [Fixed](bugs/drains-that-never-end.md#old-pieces-are-moved), unless one of its pieces is damaged, another is damaged or away, and the absent node's disks have not been given up. It is open [if no node is left for the piece](bugs/drains-that-never-end.md#no-node-outside-the-stripe) |

@@ -41,7 +41,7 @@ When 410004877 stopped, status named lost blocks of a snapshot, with several nod
 | `410008559 --commands` | stalled: g0 answered no read of v0 within 15s of the last fault |
 | `410009496 --outages` | a Read of v1 at g1 waits for the controllers |
 
-At d3e1ea94 only 410009496 still fails, since [the store is lost just after a failover](bugs/waits-in-an-outage.md#open-a-store-that-is-lost-just-after-a-failover). The other seven pass, which again may only show a new schedule.
+At d3e1ea94 only 410009496 still fails, since [the store is lost just after a failover](bugs/waits-in-an-outage.md#a-store-that-is-lost-just-after-a-failover). The other seven pass, which again may only show a new schedule.
 We swept 337 new seeds there: 101 with `--outages`, 60 with `--commands`, 50 with `--bad-sectors`, 46 with `--snapshots` and 80 plain ones. At the rate above, that is too few to expect even one failure.
 Seed 524000001 of `--snapshots` failed in the simulator itself, which took it for a bug that a gateway ended a handshake just after a rollback. It now connects again.
 

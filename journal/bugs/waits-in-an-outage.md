@@ -12,20 +12,41 @@ A review of the admitted limits at 4c34823a counted each of these as a bug. All 
 | A gateway that restarts | Its clients are new connections |
 | A node that restarts | It may have come back with old or empty disks, and must catch up before it answers. Only the store knows what it should hold |
 
-## Open: the first 7 s after a blackout
+### A client that connects again
 
-Recorders that have all restarted cannot say that no leader [ran ahead](../../docs/design/recorders.md#running-ahead) and gave a volume to another gateway. So no lease is safe until such a gateway's has run out, and the leader gives no roll for 6.4 s. If it is lost before that, no roll ever comes.
+Three rows of the known issues have this one cause. An NVMe host's path to a shared volume is closed [at a conflict](shared-hosts-wait.md#in-an-outage) and [after a change of owner](resting-writer-waits.md), and any client may lose its connection. Each then needs a lookup.
 
-Some such window must remain, since restarted nodes serve nothing until a leader has admitted them. But most of it could go: the leader could give a roll that holds only from 6.4 s on.
-That has not been built. It would have to leave out every session that relies on an unsaved grant, and the model of the leases has no running ahead to check that with.
-`a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout` is expected to fail.
+A gateway's memory is no proof here. It reports a connection's end at once, and cannot tell whether a leader that does not answer has heard that. If one has, it confirms a detach without asking this gateway, which would then let the ended attachment read what the next user writes.
+A fix would keep the ended connection on record for some seconds, as a client that evictions reach, and give its token and permit to the next connection of that attachment once its writes have ended. That delays every goodbye and every absence, on which the drivers' fences rest. It was weighed on paper, and not built.
 
-## Open: a store that is lost just after a failover
+## The first 7 s after a blackout
 
-In seed 410009496 of `--outages`, the store died 7 ms into a new leader's term, and two gateways stopped serving once their leases had ended, about 6 s later. Seed 117 once did the same at 17 ms.
-`reads_go_on_if_the_store_is_lost_just_after_a_failover` shows it without load, and is expected to fail. Of delays from 10 to 58 ms after the controllers' start, in steps of 3, only 13 ms stops the guest.
+**Found by** the review above, and shown on real processes by an independent test of the record at 7384e329.
 
-Why the recorders then extend no lease has not been found. By reading, they drop a roll only on a leader's orders, or when it says that it runs ahead.
+**Cause.** Recorders that have all restarted cannot say that no leader [ran ahead](../../docs/design/recorders.md#running-ahead) and gave a volume to another gateway. So no lease is safe until such a gateway's has run out, and the leader gave no roll for 6.4 s. If it was lost before that, no roll ever came.
+
+**Fix.** The leader gives the roll at once, and its orders say how much of the grace period is left. A recorder extends no lease before then.
+
+That alone would be wrong. The leader that ran ahead may still be alive, and give a listed gateway a grant that the store lacks, after its last renewal here. Recorders would extend the lease under that grant for ever.
+So during the grace period a session is listed only after a renewal which shows that its gateway has seen this term. The other leader refuses it from then on.
+
+**The model** is [`grace.rs`](../../crates/testing/model/src/grace.rs), with the production holder. It holds, and catches three planted flaws, of which that case is one.
+
+**Cost.** The orders have a field of version 12, so the window stays until the upgrade is finished. No short lease is given during a grace period. A leader must still have admitted the nodes and heard the gateway twice, and a restored store gives no early roll.
+
+**Test.** `a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout` was expected to fail before.
+
+## A store that is lost just after a failover
+
+**Found by** seed 410009496 of `--outages`. The store died 7 ms into a new leader's term, and two gateways stopped serving once their leases had ended. Seed 117 once did the same at 17 ms.
+
+**Cause.** A new leader reads the store to bring the recorders' copies up to date. Without the store it could not, so after a second it took saving for stalled, and told the recorders that it ran ahead. They then drop their rolls. A leader keeps quiet only once its store has been away for 3 s.
+
+**Fix.** After a stall has begun, the leader calls no recorder until the store has answered once more. Without a store it could give no lease in the rolls' place anyway.
+
+**Cost.** Running ahead begins one round of the store later.
+
+**Test.** `reads_go_on_if_the_store_is_lost_just_after_a_failover` was expected to fail before.
 
 ## Reads under an earlier epoch
 

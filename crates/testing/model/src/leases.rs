@@ -176,7 +176,7 @@ impl Leasing {
     fn orders(&self, stage: u8, run: Option<u8>) -> Orders {
         let roll = run.map(|run| (HolderRun(run.into()), Roll([SESSION].into())));
         let recall = Recall::Sessions(Vec::from_iter(roll.is_none().then_some(SESSION)));
-        Orders { roster: self.named_roster(stage), roll, recall }
+        Orders { roster: self.named_roster(stage), roll, recall, grace_left: Default::default() }
     }
 
     /// Builds the production holder that the node stands for, has it take a call, and reads it back.

@@ -17,7 +17,7 @@
 //! [`runs`] has the lookup, the flush and the merge of sorted runs among them.
 //! [`recorders`] has the copy of the metadata that nodes keep.
 //! [`running_ahead`] has what a leader may show before that copy has it.
-//! [`leases`] has the leases that those nodes hold.
+//! [`leases`] has the leases that those nodes hold, and [`grace`] those that a new leader has them hold from later on.
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
 //! [`writers`] has which of a volume's connections may write.
 //! [`fences`] has how a client's right to write is ended, and [`nvme_hosts`] which NVMe host an attachment belongs to.
@@ -34,6 +34,7 @@ pub mod credit;
 pub mod credit_revision;
 mod cut;
 pub mod fences;
+pub mod grace;
 pub mod grants;
 pub mod hydration;
 pub mod leases;

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{Roster, SessionId, StoreId};
 use weir_host::Instant;
 
@@ -56,6 +56,9 @@ pub struct Orders {
     /// run. So a deposed one gives no roll to a recorder whose disk has forgotten a promise.
     pub roll: Option<(HolderRun, Roll)>,
     pub recall: Recall,
+    /// What is left of the leader's grace period, if it is in one. A roll that comes with this holds only afterwards, since another
+    /// gateway may be serving the same volumes until then.
+    pub grace_left: Added<12, Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +107,8 @@ pub struct Holder {
     run: HolderRun,
     roll: Option<(Roster<String>, Roll)>,
     former_roll: Option<(Roster<String>, Roll)>,
+    /// It extends no lease before this.
+    holds_from: Instant,
     /// When the leases end that it has given to sessions on the roll.
     given: BTreeMap<SessionId, Instant>,
     /// When all others have ended.
@@ -116,6 +121,7 @@ impl Holder {
             run,
             roll: None,
             former_roll: None,
+            holds_from: Instant::default(),
             given: BTreeMap::new(),
             recalled_at: now + LEASE + LEASE_MARGIN,
         }
@@ -127,7 +133,7 @@ impl Holder {
             .iter()
             .chain(&self.former_roll)
             .any(|(own, roll)| own == roster && roll.0.contains(session));
-        let agrees = is_listed && *lasts <= LEASE;
+        let agrees = is_listed && *lasts <= LEASE && now >= self.holds_from;
         if agrees {
             let end = self.given.entry(*session).or_default();
             *end = (now + *lasts + LEASE_MARGIN).max(*end);
@@ -136,7 +142,7 @@ impl Holder {
     }
 
     /// The recorder must have taken the mandate that came with these.
-    pub fn obey(&mut self, now: Instant, Orders { roster, roll, recall }: Orders) -> Delegated {
+    pub fn obey(&mut self, now: Instant, Orders { roster, roll, recall, grace_left }: Orders) -> Delegated {
         if self.roll.as_ref().is_some_and(|(own, _)| *own != roster) {
             self.former_roll = self.roll.take();
         }
@@ -144,7 +150,13 @@ impl Holder {
             self.recalled_at =
                 std::mem::take(&mut self.given).into_values().fold(self.recalled_at, Instant::max);
         }
-        if let Some((_, roll)) = roll.filter(|&(run, _)| run == self.run) {
+        let roll = roll.filter(|&(run, _)| run == self.run);
+        self.holds_from = match grace_left.get() {
+            None => Instant::default(),
+            Some(&left) if roll.is_some() => now + left.min(FOR_EVER),
+            Some(_) => self.holds_from,
+        };
+        if let Some((_, roll)) = roll {
             self.roll = Some((roster, roll));
         }
         match (recall, &mut self.roll) {

@@ -219,7 +219,7 @@ impl RecorderLink {
             *committed = roster;
         }
         let (errand, mandate) = self.errand().await?;
-        let orders = self.leader.look(|state| state.recording().orders_for(&self.name, due));
+        let orders = self.leader.look(|state| state.recording().orders_for(state.now(), &self.name, due));
         let orders = orders.filter(|orders| Some(&orders.roster) == committed.as_ref());
         let (mandate, orders) = mandate.zip(orders).ok_or(Failure::Outdated)?;
         let reply = self.call(&Delegate { gate: Gate::ALWAYS, mandate, orders }, Bytes::new()).await;

@@ -42,6 +42,11 @@ impl Membership {
         self.grace_period.is_some()
     }
 
+    /// Returns when every such lease is over.
+    pub fn end_of_grace_period(&self) -> Option<Instant> {
+        self.grace_period.as_ref().map(|period| period.ends)
+    }
+
     /// Whether a grant must wait for the end of the grace period.
     pub fn wait_for_grace_period(&mut self) -> bool {
         self.grace_period.as_mut().map(|period| period.is_awaited = true).is_some()

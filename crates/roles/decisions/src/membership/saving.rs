@@ -95,12 +95,14 @@ impl Membership {
     /// Notes whether a heartbeat brings back a version of this term. An earlier one may be from before the last term's
     /// last changes. The store has been found to hold all that the node knows of.
     pub fn note_ack(&mut self, cx: &Context, id: NodeId, beat: &Heartbeat) {
-        let is_ours = |seen: &MetadataVersion| {
-            seen.term_nonce == cx.metadata_version.term_nonce && seen.revision >= self.saving.first_revision
-        };
-        if beat.seen.iter().chain(beat.echo.get()).any(is_ours) {
+        if beat.seen.iter().chain(beat.echo.get()).any(|&seen| self.is_of_this_term(cx, seen)) {
             self.node_mut(id).has_acknowledged_term = true;
         }
+    }
+
+    /// Whether this term has shown the version, since it last had to validate its store.
+    pub fn is_of_this_term(&self, cx: &Context, seen: MetadataVersion) -> bool {
+        seen.term_nonce == cx.metadata_version.term_nonce && seen.revision >= self.saving.first_revision
     }
 
     /// Whether nodes may be told to seal, build or delete pieces. The first to call may be those that remember least, so

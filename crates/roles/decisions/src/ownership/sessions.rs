@@ -45,7 +45,7 @@ pub struct Session {
     pub has_shown_version: bool,
     /// It is from an earlier term, and no renewal has yet said which unsaved versions it relies on.
     pub may_rely_on_lost_term: bool,
-    /// It has been given a lease without reservations, since the store was validated and since any recall.
+    /// It has been given a lease with no reservation but the grace period, since the store was validated and since any recall.
     pub(super) is_vouched_for: bool,
     /// The store's revision when it was found silent.
     pub(super) found_silent_at: Option<u64>,
@@ -251,9 +251,15 @@ impl Sessions {
         if session.lease.renew(cx.now) {
             cx.delete(Key::Lease(id));
         }
-        let is_short = renew.takes_short_lease.get() == Some(&true) && nodes.recording.would_extend(id);
+        let is_short = renew.takes_short_lease.get() == Some(&true)
+            && nodes.recording.would_extend(id)
+            && !nodes.may_lack_a_lease();
         let lease = LeaseGrant { lasts: session.lease.give(cx.now, is_short), revives };
-        session.is_vouched_for |= revives == [true; 2] && !session.lease.is_limited();
+        // A gateway that has seen this term is refused by any leader that has run ahead, so it has named all its unsaved grants.
+        let awaits_only_grace = nodes.may_lack_a_lease()
+            && nodes.has_heard_enough_nodes()
+            && renew.seen.is_some_and(|seen| nodes.is_of_this_term(cx, seen));
+        session.is_vouched_for |= (revives == [true; 2] || awaits_only_grace) && !session.lease.is_limited();
         (session.found_silent_at, session.has_hung_up) = (None, false);
         session.notifications.note_renewal(lease);
         session.has_expired = false;

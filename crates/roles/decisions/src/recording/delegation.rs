@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::SessionId;
+use weir_core::compat::Added;
 use weir_host::Instant;
 use weir_wire::recorder::{Delegated, HolderRun, Orders, Recall, Roll};
 
@@ -33,6 +34,8 @@ pub(super) struct Delegation {
     recall: Option<Recall>,
     /// The roll that the recorders are to have, with its digest. Without one they keep what they have.
     roll: Option<(Roll, u64)>,
+    /// When the grace period ends, if there is one and recorders can be told of it.
+    grace_ends: Added<12, Instant>,
     /// This rises whenever the orders change.
     edition: u64,
     answers: BTreeMap<String, Answer>,
@@ -97,8 +100,15 @@ impl Recording {
         self.roster.is_some() && self.is_shipping() && self.lead.is_none()
     }
 
-    pub fn delegate(&mut self, now: Instant, recall: Recall, roll: Option<Roll>) {
+    pub fn delegate(
+        &mut self,
+        now: Instant,
+        recall: Recall,
+        roll: Option<Roll>,
+        grace_ends: Added<12, Instant>,
+    ) {
         let (Some(roster), it) = (&self.roster, &mut self.delegation) else { return };
+        it.edition += u64::from(std::mem::replace(&mut it.grace_ends, grace_ends) != grace_ends);
         match &recall {
             Recall::Sessions(sessions) => sessions.iter().for_each(|id| _ = it.covered.0.remove(id)),
             Recall::All => it.covered = Roll::default(),
@@ -138,7 +148,7 @@ impl Recording {
     }
 
     /// The roll goes with them only if the term has been confirmed, and its changes saved, since it was `due`.
-    pub fn orders_for(&self, name: &str, due: Option<DueRoll>) -> Option<Orders> {
+    pub fn orders_for(&self, now: Instant, name: &str, due: Option<DueRoll>) -> Option<Orders> {
         self.edition_of_orders(name)?;
         let due = due.filter(|&due| self.roll_due_at(name) == Some(due));
         let roll = due.zip(self.delegation.roll.as_ref()).map(|(due, (roll, _))| (due.run, roll.clone()));
@@ -148,7 +158,8 @@ impl Recording {
             }
             recall => recall,
         };
-        Some(Orders { roster: self.roster.clone()?, roll, recall })
+        let grace_left = self.delegation.grace_ends.map(|end| end - now);
+        Some(Orders { roster: self.roster.clone()?, roll, recall, grace_left })
     }
 
     pub fn note_delegated(&mut self, now: Instant, name: &str, errand: Errand, answer: Delegated) {

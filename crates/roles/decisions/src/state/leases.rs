@@ -1,5 +1,6 @@
 //! Keeps the [recorders' rolls](weir_wire::recorder::Holder) in step with the sessions.
 
+use weir_core::compat::Added;
 use weir_core::{PieceId, Roster};
 use weir_wire::recorder::Recall;
 
@@ -25,14 +26,19 @@ impl ControllerState {
             return;
         }
         let is_in_grace = self.nodes.may_lack_a_lease();
-        let may_give_roll = self.has_had_volumes() && !is_in_grace && self.recording().may_give_rolls();
+        // A restored store has forgotten sessions, and cannot name them.
+        let must_recall_all = is_in_grace && self.cell.kept_below() > PieceId(0);
+        let grace_ends = self.nodes.end_of_grace_period();
+        let grace_ends = grace_ends.map(|end| Added::if_switched_on(self.cell.cluster_version(), end));
+        let may_give_roll = self.has_had_volumes()
+            && !must_recall_all
+            && grace_ends.is_none_or(|told| told.get().is_some())
+            && self.recording().may_give_rolls();
         self.sessions.review_stranded(&mut self.cx, &self.nodes.recording);
         let recalled = self.sessions.review_recalls(&mut self.cx, &self.nodes.recording);
         let roll = if may_give_roll { self.sessions.call_the_roll() } else { None };
-        // A restored store has forgotten sessions, and cannot name them.
-        let is_restored = self.cell.kept_below() > PieceId(0);
-        let recall = if is_restored && is_in_grace { Recall::All } else { Recall::Sessions(recalled) };
-        self.nodes.recording.delegate(self.cx.now, recall, roll);
+        let recall = if must_recall_all { Recall::All } else { Recall::Sessions(recalled) };
+        self.nodes.recording.delegate(self.cx.now, recall, roll, grace_ends.unwrap_or_default());
         let (now, sessions) = (self.cx.now, &self.sessions);
         let is_store_slow =
             sessions.values().any(|it| it.steady_for(now).is_some()) && self.credits.is_store_slow(now);

@@ -230,7 +230,6 @@ fn reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_change_of_recorder
 }
 
 #[test]
-#[should_panic(expected = "has stopped the guest")]
 fn a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout() {
     assert_goes_on(blackout_of_all_but_gateways, [5000]);
 }

@@ -98,7 +98,7 @@ impl Rig {
 
         let recording = self.cell.recording();
         let due = recording.roll_due_at(name).filter(|_| recording.is_saved(version.revision));
-        if let Some(orders) = recording.orders_for(name, due) {
+        if let Some(orders) = recording.orders_for(now, name, due) {
             let answer = self.nodes[node].recorder.holder.obey(now, orders);
             let errand = self.cell.errand_to(name);
             self.cell.note_recorder(name, RecorderEvent::Delegated(errand, answer));
