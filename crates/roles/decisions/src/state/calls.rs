@@ -139,7 +139,8 @@ impl ControllerState {
     }
 
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
-        let found = self.volumes.lookup(&self.cx, &self.sessions, call)?;
+        let mut found = self.volumes.lookup(&self.cx, &self.sessions, call)?;
+        self.undo_unsaved_growth(&mut found.info);
         if let Some(&session) = call.session.get() {
             self.sessions.note_lookup(&mut self.cx, session, found.info.id, call.will_report.get().is_none());
         }
@@ -245,8 +246,11 @@ impl ControllerState {
         if let Ok(id) = volume {
             self.check_flash_to_resize(&self.volumes[id].record.info, call.size_bytes)?;
         }
+        let saved = volume.as_ref().ok().and_then(|&id| Some((id, self.saved_size_of(id)?)));
         self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)?;
-        volume.map(|volume| self.hide_growth_until_saved(volume))
+        self.hide_growth_until_saved(volume?);
+        self.sizes_before_growth.extend(saved);
+        Ok(())
     }
 
     pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), AdminError> {

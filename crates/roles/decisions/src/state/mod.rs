@@ -120,6 +120,8 @@ pub struct ControllerState {
     volumes: Volumes,
     /// The volumes with a change that clients must not learn of before this ticket has been saved.
     unsaved_volumes: BTreeMap<VolumeId, SaveTicket>,
+    /// Those among them that have only grown.
+    sizes_before_growth: BTreeMap<VolumeId, validation::SavedSize>,
     /// The volumes with a new extent or writer that no write may rely on yet.
     unsaved_writes: BTreeMap<VolumeId, SaveTicket>,
     versions: Versions,
@@ -215,6 +217,7 @@ impl ControllerState {
             credits: Credits::new(records.credits),
             volumes: Volumes::default(),
             unsaved_volumes: BTreeMap::new(),
+            sizes_before_growth: BTreeMap::new(),
             unsaved_writes: BTreeMap::new(),
             versions: Versions::new(&records.versions, &records.volumes),
             tenants,

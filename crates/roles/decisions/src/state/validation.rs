@@ -7,10 +7,18 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{Epoch, MetadataVersion, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::{Claimed, Lookup, Notification, Purpose};
+use weir_wire::types::VolumeInfo;
 
 use super::ControllerState;
 use crate::Output;
 use crate::context::SaveTicket;
+
+/// The size that a volume had before a growth that is not saved, and the revision of its record then.
+#[derive(Clone, Copy)]
+pub(super) struct SavedSize {
+    bytes: u64,
+    revision: u64,
+}
 
 impl ControllerState {
     pub fn is_validated(&self) -> bool {
@@ -105,7 +113,7 @@ impl ControllerState {
             // Its session may be with the erased store that this one has replaced, and the gateway would keep to that store.
             && call.session.get().is_none_or(|it| self.sessions.contains_key(it))
             && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
-            && volume.is_none_or(|volume| self.is_volume_saved(volume))
+            && volume.is_none_or(|volume| self.may_serve(volume))
             && !self.has_departed(volume_name_of(&call.name))
             // Nobody knows yet whether a volume that is marked will be deleted.
             && volume.is_none_or(|volume| !self.volumes[volume].record.is_marked_for_deletion)
@@ -114,7 +122,10 @@ impl ControllerState {
     /// Clients must not act on a change to a volume before it is saved, since their writes would be lost with it.
     pub(super) fn hide_until_saved(&mut self, volumes: impl IntoIterator<Item = VolumeId>) {
         let ticket = self.ask_to_save();
-        self.unsaved_volumes.extend(volumes.into_iter().map(|volume| (volume, ticket)));
+        for volume in volumes {
+            self.unsaved_volumes.insert(volume, ticket);
+            self.sizes_before_growth.remove(&volume);
+        }
     }
 
     /// A store that lacked an identifier would give it to another volume, and a client would then reach that. A later term
@@ -133,6 +144,30 @@ impl ControllerState {
         }
         self.volumes.note_unsaved_growth(&mut self.cx, Gate::ALWAYS, volume);
         self.hide_until_saved([volume]);
+    }
+
+    /// Returns the size at which the volume could be served if it grew now, and that were never saved.
+    pub(super) fn saved_size_of(&self, volume: VolumeId) -> Option<SavedSize> {
+        let info = &self.volumes.get(volume)?.record.info;
+        match self.is_volume_saved(volume) {
+            true => Some(SavedSize { bytes: info.size_bytes, revision: info.revision }),
+            false => self.sizes_before_growth.get(&volume).copied(),
+        }
+    }
+
+    /// Whether the volume may be looked up and granted, with its record [as it is saved](Self::undo_unsaved_growth). Only the term
+    /// that has grown it knows that nobody has been shown the new size.
+    pub fn may_serve(&self, volume: VolumeId) -> bool {
+        self.is_volume_saved(volume)
+            || self.recording().is_stalled() && self.sizes_before_growth.contains_key(&volume)
+    }
+
+    /// The revision goes back too, so that a gateway never takes this for later than the growth.
+    pub fn undo_unsaved_growth(&self, info: &mut VolumeInfo) {
+        if let Some(saved) = self.sizes_before_growth.get(&info.id).filter(|_| !self.is_volume_saved(info.id))
+        {
+            (info.size_bytes, info.revision) = (saved.bytes, saved.revision.min(info.revision));
+        }
     }
 
     fn hide_inherited_growth(&mut self) {
@@ -212,6 +247,7 @@ impl ControllerState {
     pub(super) fn watch_saves(&mut self) {
         self.review_validation();
         for (volume, _) in self.unsaved_volumes.extract_if(.., |_, ticket| self.nodes.is_saved(*ticket)) {
+            self.sizes_before_growth.remove(&volume);
             self.volumes.reveal_growth(&mut self.cx, &mut self.sessions, volume);
         }
         self.unsaved_writes.retain(|_, ticket| !self.nodes.is_saved(*ticket));

@@ -76,10 +76,13 @@ async fn confirm_claim(
         }
     }
     if let Ok(Claimed::Granted(_) | Claimed::Kept) = reply {
-        let is_saved = || leader.look(|state| state.is_volume_saved(claim.volume));
-        if !is_saved() && leader.host.timeout(HOLD_CLAIM, leader.wake.until(is_saved)).await.is_err() {
+        let may_serve = || leader.look(|state| state.may_serve(claim.volume));
+        if !may_serve() && leader.host.timeout(HOLD_CLAIM, leader.wake.until(may_serve)).await.is_err() {
             reply = Ok(Claimed::Wait);
         }
+    }
+    if let Ok(Claimed::Granted(grant)) = &mut reply {
+        leader.look(|state| state.undo_unsaved_growth(&mut grant.info));
     }
     let ticket = leader.look(|state| state.ticket_for_writes(claim.volume));
     let mut reply = leader.confirmed(reply).await?;

@@ -201,7 +201,7 @@ fn a_change_that_no_node_has_saved_is_neither_confirmed_nor_shown_to_clients() {
         assert_eq!(cluster.try_ask(&grow), None);
     }
     assert!(cluster.status().warnings[0].message.contains("no command is confirmed"));
-    assert!(cluster.try_attach(&volume, 0, 5 * SECOND).is_none());
+    assert_eq!(connect(&cluster, 0, "disk").unwrap().size_bytes(), size_bytes / 2);
     assert_eq!(
         cluster.ask(&ForgetNode { name: empty.to_string(), even_with_last_copies: Default::default() }),
         Err(refusal!(Unconfirmed, "{}", weir_wire::types::codes::UNSAVED))

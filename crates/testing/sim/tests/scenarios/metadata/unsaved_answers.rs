@@ -414,9 +414,7 @@ fn what_a_repair_has_built_is_deleted_if_the_store_goes_back_only_to_what_was_sa
     assert!(warnings.iter().all(|it| it.code != WarningCode::UnrecordedPieces), "pieces are kept");
 }
 
-/// K62
 #[test]
-#[should_panic(expected = "the volume takes no client")]
 fn a_volume_whose_growth_is_not_saved_takes_a_new_reader() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) });
     let volume = replicated(&cluster, 2, 256);
@@ -425,6 +423,13 @@ fn a_volume_whose_growth_is_not_saved_takes_a_new_reader() {
     let grow = GrowVolume { name: "disk".into(), size_bytes: 2 << 20, seen: Default::default() };
     assert_eq!(cluster.try_ask(&grow), None);
     assert!(cluster.try_attach(&volume, 0, 60 * SECOND).is_some(), "the volume takes no client");
+    assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND));
+    assert_eq!(crate::plain_client(&cluster, 0, "disk").size_bytes(), 1 << 20);
+    cluster.heal();
+    cluster.world.run_for(10 * SECOND);
+    let grown = crate::plain_client(&cluster, 0, "disk");
+    assert_eq!(grown.size_bytes(), 2 << 20);
+    cluster.wait("a read of the new part", grown.read(1 << 20, 4096)).unwrap();
 }
 
 again_at_a_word! {
