@@ -47,11 +47,21 @@ While such a connection could still take over, a resting writer's next write wai
 
 **What is left.** A write still waits if its connection has no permit in the present epoch, and another connection has kept it from claiming ahead. It also waits if the other has a write waiting too, cannot give way, or has a gateway that is cut off or runs 0.3.0.
 
+## Two connections that have not written
+
+If two connections may write and neither has, neither can be claimed for, and the first write waits in an outage.
+
+No choice ahead is safe. The two look alike, and a claim for the wrong one disconnects the guest with no fault at all. Nor can they settle it during the outage if they are at two gateways, since only the owner writes to a volume that is not shared, and only a controller makes another gateway the owner.
+That would take forwarded writes for such volumes, with all the rules of a shared one. `a_guest_s_first_write_goes_on_beside_another_connection` is expected to fail.
+
+Status did not name such a volume, so an operator could not know of it before a planned outage. The leader now lists each volume that has connections which may write, and none that has made the last claim. It has all that in its records, so gateways report nothing new.
+The list needs version 12, and `status_names_a_volume_whose_first_write_would_wait` was expected to fail before.
+
 ## The target of a pending migration
 
 An independent test at ec4cb399 showed that its first write waits in an outage, even if it is the volume's only connection. No fix is safe, since that write must end the source's attachment for good.
 
 - It cannot be ended ahead. Until the target writes, the run is the same as one in which the source is only between connections and the migration later fails. There it would end the attachment of a running guest.
-- It cannot be ended during the outage. Unlike a connection, an attachment outlasts every gateway, and only the store has it. If the target's gateway died after the write, the next leader would let the source connect and write again. A note of credit could tell a leader of this release, but not one of 0.3.0.
+- It cannot be ended during the outage. Unlike a connection, an attachment outlasts every gateway, and only the store has it. If the target's gateway died after the write, the next leader would let the source connect and write again. A note of credit could tell the next leader. But the target's gateway would also have to own the volume beforehand, and a controller that the source can still reach would have to end that credit before it answered even a lookup of the source. We have not built that.
 
 `weir volume detach --complete-migration` ends the doubt, and status names the volumes that need it. The last test of `ready_writers.rs` is expected to fail for this.

@@ -268,6 +268,8 @@ pub struct Unready {
     pub gateways_without_credit: Vec<String>,
     /// The first write of each one's target needs a controller.
     pub migrating_volumes: Vec<String>,
+    /// Connections that may write are open to each, and none has been made its writer yet.
+    pub volumes_without_writer: Added<12, Vec<String>>,
 }
 
 /// Asks where a gateway serves NVMe/TCP. There is `None` unless it has a session in the cell.

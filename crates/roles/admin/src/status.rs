@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde::{Serialize, Serializer};
 use weir_commands::admin::{GetStatus, ListUnready, Unready};
 use weir_commands::status::Status;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_wire::{AdminError, Warning, warning};
 
 use crate::phrase::in_counting_order;
@@ -77,17 +77,20 @@ impl Client {
     }
 
     async fn unready(&self) -> Option<Unready> {
-        let (call, mut all) = (ListUnready { gate: Gate::early() }, Unready::default());
+        let (call, mut all, mut unwritten) =
+            (ListUnready { gate: Gate::early() }, Unready::default(), Vec::new());
         for of_cell in self.host().timeout(UNREADY_LISTED_WITHIN, self.ask_each(&call)).await.ok()?.ok()? {
-            let Unready { gateways_without_credit, migrating_volumes } = of_cell.ok()?;
+            let Unready { gateways_without_credit, migrating_volumes, volumes_without_writer } =
+                of_cell.ok()?;
+            unwritten.extend(volumes_without_writer.get().into_iter().flatten().cloned());
             all.gateways_without_credit.extend(gateways_without_credit);
             all.migrating_volumes.extend(migrating_volumes);
         }
-        for names in [&mut all.gateways_without_credit, &mut all.migrating_volumes] {
+        for names in [&mut all.gateways_without_credit, &mut all.migrating_volumes, &mut unwritten] {
             names.sort_by_cached_key(|name| in_counting_order(name));
             names.dedup();
         }
-        Some(all)
+        Some(Unready { volumes_without_writer: Added::new(Gate::early(), unwritten), ..all })
     }
 
     async fn gather(&self) -> Result<(Status, Vec<CellStatus>)> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_commands::admin::Unready;
+use weir_core::compat::Added;
 use weir_core::log_end::Answer;
 use weir_core::{
     AfterBlackout, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, Policy, SessionId, VolumeId, slot,
@@ -10,6 +11,7 @@ use weir_core::{
 use weir_wire::control::Refusal;
 use weir_wire::node::{Fenced, NodeError};
 use weir_wire::types::credit::{Credit, CreditNews, Group, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
+use weir_wire::types::uses::Access;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;
@@ -103,7 +105,24 @@ impl ControllerState {
         let migrating = records.filter(|it| !it.info.shared && !it.writers.attachments.successors.is_empty());
         let owned = migrating.filter(|it| it.owner.and_then(|owner| self.steady_for(owner)).is_some());
         unready.migrating_volumes.extend(owned.map(|it| it.info.name.clone()));
+        let used = self.sessions.uses.volumes().filter_map(|id| self.volumes.get(id)).map(|it| &it.record);
+        let names = used.filter(|it| is_head(it) && self.lacks_writer(it)).map(|it| it.info.name.clone());
+        if let names @ [_, ..] = &*Vec::from_iter(names) {
+            unready.volumes_without_writer = Added::if_switched_on(self.cell.cluster_version(), names.into());
+        }
         unready
+    }
+
+    /// Whether the first write of every connection that is open would have to claim. A migration is listed as such.
+    fn lacks_writer(&self, record: &VolumeRecord) -> bool {
+        let connected =
+            self.sessions.uses.under(record.info.id, |it| it.and_then(|id| self.steady_for(id)).is_some());
+        let mut writable =
+            connected.map(|(_, it)| &it.user).filter(|it| it.access != Access::ReadOnly).peekable();
+        !record.info.shared
+            && record.writers.attachments.successors.is_empty()
+            && writable.peek().is_some()
+            && !writable.any(|it| record.writers.is_writer(it.id.fencing_token))
     }
 
     /// Returns the incarnations of a node that a fence may yet ask about.

@@ -243,7 +243,7 @@ mod tests {
     #[test]
     fn internals_are_shown_only_with_the_details() {
         let status = Status { credit_bytes: Added::always(TIB), ..cluster(8) };
-        let unready = Unready { gateways_without_credit: vec!["g7".into()], migrating_volumes: Vec::new() };
+        let unready = Unready { gateways_without_credit: vec!["g7".into()], ..Unready::default() };
         let text = |details| render(&status, &[], Some(&unready), &Args { details, ..Args::default() });
         for internal in ["credit to write 1.0 TiB", "g7", "extents", "promoted/s"] {
             assert!(text(true).contains(internal) && !text(false).contains(internal), "{internal}");

@@ -1,4 +1,4 @@
-//! What still waits for a controller, although it need not. Each test is expected to fail. Times are virtual.
+//! What still waits for a controller, although it need not. Times are virtual.
 
 use weir_commands::admin::{ListUnready, Unready};
 use weir_commands::volumes::AttachMode;
@@ -27,9 +27,7 @@ fn a_guest_s_first_write_goes_on_beside_another_connection() {
     assert!(rewrites(&cluster, &guest), "the write has waited");
 }
 
-// K71
 #[test]
-#[should_panic(expected = "status has named nothing")]
 fn status_names_a_volume_whose_first_write_would_wait() {
     let cluster = Cluster::new(1, shape(5));
     let [_reader, guest] = reader_and_guest(&cluster);
