@@ -37,6 +37,7 @@ weir_rpc::service! {
         114: Prefetch by Gateway => (),
         115: Demote by Gateway => (),
         116: Keep by Gateway => Result<Vec<(PieceId, Range<u32>)>, NodeError>,
+        117: NoteAcknowledged by Gateway => (),
         120: Inventory by Controller => Result<PieceList, NodeError>,
         121: SealAndDelete by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -253,6 +254,14 @@ pub struct Fenced {
     pub asked_for: Added<9, Duration>,
     /// Only version 9 uses this.
     pub is_sealed: Added<9, bool>,
+}
+
+/// Says how many slots of an open piece have been acknowledged, as the next [`Append`] would if the log were not resting.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NoteAcknowledged {
+    pub gate: Gate<12>,
+    pub piece: PieceId,
+    pub slots: u32,
 }
 
 /// Extends a fenced copy, or creates a missing one, with slots from a longer copy. Slots that it has already

@@ -10,11 +10,12 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use smallvec::SmallVec;
+use weir_core::compat::Gate;
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{Heat, MetadataVersion, NodeId};
 use weir_format::protection::{Protected, Protection};
 use weir_host::{Host, Instant};
-use weir_wire::node::{Append, Flow, Probe};
+use weir_wire::node::{Append, Flow, NoteAcknowledged, Probe};
 use weir_wire::types::ExtentState;
 
 use super::OpenCopy;
@@ -123,6 +124,13 @@ impl OpenExtent<Replicas> {
             .copies
             .iter()
             .any(|copy| copy.node.verdict(Probe::Append) == Verdict::Silent && self.could_avoid(copy.node.id))
+    }
+
+    /// Nothing relies on the nodes' hearing this.
+    pub fn tell_acknowledged(&self, gate: Gate<12>) {
+        for OpenCopy { node, piece, .. } in self.copies.copies.iter().filter(|_| self.acknowledged() > 0) {
+            drop(node.call(&NoteAcknowledged { gate, piece: *piece, slots: self.acknowledged() }));
+        }
     }
 
     /// Sends consecutive entries as one append. A large one is first signed on another thread. It leaves only when its

@@ -152,6 +152,15 @@ impl Catalog {
         Ok(())
     }
 
+    /// As with an append, this counts only while the piece is open, and never beyond what it has.
+    pub fn note_acknowledged(&mut self, id: PieceId, slots: u32) {
+        if let Some(piece) =
+            self.pieces.get_mut(&id).filter(|it| it.state == State::Open && slots <= it.accepted)
+        {
+            piece.acknowledged = piece.acknowledged.max(slots);
+        }
+    }
+
     pub fn accept_put(&mut self, put: &Put, slots: u32) -> Result<&Piece, NodeError> {
         self.create_if_new(put.piece, put.at, put.capacity_slots, State::Unfinished)?;
         let piece = self.accept(put.piece, State::Unfinished, put.at, slots)?;

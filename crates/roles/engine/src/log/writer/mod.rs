@@ -1,6 +1,7 @@
 //! Drives the log's [state machine](super::state). The calls to nodes and to the controller are here.
 
 mod late_appends;
+mod resting;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -8,6 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use late_appends::Trailing;
+use resting::Rest;
 use weir_core::{ExtentNumber, NodeId};
 use weir_host::{Instant, Sleep};
 use weir_wire::control::{Grade, Purpose, WriteAdmission};
@@ -51,6 +53,7 @@ pub struct Writer {
     timer: Option<(Instant, Sleep)>,
     patience: Patience,
     trailing: Trailing,
+    rest: Rest,
     events: Vec<Event>,
 }
 
@@ -67,6 +70,7 @@ impl Writer {
             timer: None,
             patience: Patience::default(),
             trailing: Trailing::No,
+            rest: Rest::default(),
             events: Vec::new(),
         }
     }
@@ -90,6 +94,9 @@ impl Writer {
             self.retire_finished(queue);
             let has_asked = self.open_if_needed(queue, now) || has_asked;
             if !(has_asked || has_sent || self.look_at_late_append(cx, queue, now)) {
+                if self.answers.is_empty() {
+                    self.watch_for_rest(cx);
+                }
                 log.unacknowledged_slots.set(self.state.unacknowledged_slots());
                 return Ok(self.events.drain(..));
             }
