@@ -19,6 +19,10 @@ impl ControllerState {
         if let Err(why) = self.take_word(&without) {
             return Recovery::Impossible(why.to_string());
         }
+        // No node is excused before all have had time to call, and the command ends once it is told that the cell goes on.
+        if self.is_validated() && !self.have_all_nodes_called() && !without.is_empty() {
+            return Recovery::WaitingFor(Vec::new());
+        }
         // Those that are left may be too few to save a change.
         let absent = without
             .into_iter()
@@ -53,14 +57,18 @@ impl ControllerState {
 
     /// A store is one more copy, so the word may let it go on even if the recorders that have lost theirs are a quorum.
     fn dismiss_recorders_if_needed(&mut self, without: &[String]) -> Result<(), AdminError> {
-        let Some(roll) = self.roll_of_store() else { return Ok(()) };
-        let is_needed = !self.suffices(&roll, without, &[]) || self.awaits_more_recorders();
-        let unheard = self.unheard_recorders();
-        if is_needed && self.awaits_validation() && unheard.iter().all(|name| without.contains(name)) {
+        if let Some(unheard) = self.recorders_to_dismiss(without) {
             self.give_up_copies(&unheard)?;
             self.review_validation();
         }
         Ok(())
+    }
+
+    fn recorders_to_dismiss(&self, without: &[String]) -> Option<Vec<String>> {
+        let is_needed = !self.suffices(&self.roll_of_store()?, without, &[]) || self.awaits_more_recorders();
+        let unheard = self.unheard_recorders();
+        (is_needed && self.awaits_validation() && unheard.iter().all(|name| without.contains(name)))
+            .then_some(unheard)
     }
 
     fn awaits_validation(&self) -> bool {
@@ -137,9 +145,13 @@ impl ControllerState {
         };
         let cell =
             if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
+        let dismissed = self.recorders_to_dismiss(&Vec::from_iter(nodes.iter().cloned())).unwrap_or_default();
+        let first = self.recorder_that_may_extend_leases(&dismissed).map_or(String::new(), |name| {
+            format!("stop {name} for good and run `weir node forget {name}`, since those are a quorum of the recorders. Then ")
+        });
         let warning = warning!(
             AwaitsGoOn,
-            "Volumes wait, because {} {why}, run `weir go-on --without {}{cell}`.",
+            "Volumes wait, because {} {why}, {first}run `weir go-on --without {}{cell}`.",
             names.join(", "),
             names.join(",")
         );

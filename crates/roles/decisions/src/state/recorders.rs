@@ -265,16 +265,21 @@ impl ControllerState {
             && self.unheard_recorders().contains(name)
     }
 
-    /// A silent recorder may be running, and extending leases by the roll that it has.
-    fn check_leases_can_be_recalled_without(&self, names: &[String]) -> Result<(), AdminError> {
-        let Some(mut roster) = self.recording().roster().cloned() else { return Ok(()) };
+    /// Returns the first of these without which no lease could be recalled. A silent recorder may be running, and extending leases
+    /// by the roll that it has.
+    pub(super) fn recorder_that_may_extend_leases<'a>(&self, names: &'a [String]) -> Option<&'a String> {
+        let mut roster = self.recording().roster()?.clone();
         let may_run = |name: &String| match self.nodes.named(name) {
             Ok(id) => !self.nodes[id].record.forgotten && !self.awaits_lost_copy_on(id),
             Err(_) => false,
         };
         let (running, stopped): (Vec<_>, Vec<_>) = names.iter().partition(|name| may_run(name));
         stopped.into_iter().for_each(|name| _ = roster.give_up(name));
-        match running.into_iter().find(|name| roster.give_up(name) && !roster.recalls_every_lease()) {
+        running.into_iter().find(|name| roster.give_up(name) && !roster.recalls_every_lease())
+    }
+
+    fn check_leases_can_be_recalled_without(&self, names: &[String]) -> Result<(), AdminError> {
+        match self.recorder_that_may_extend_leases(names) {
             None => Ok(()),
             Some(name) => Err(refusal!(
                 NodeDown,

@@ -89,6 +89,7 @@ impl Cluster {
                     even_with_last_copies: Default::default(),
                 };
                 self.ask_cell(self.shape.cell_of(node), &forget)
+                    .inspect_err(|why| tracing::debug!(%why, "a node was not forgotten"))
                     .is_err_and(|why| why.code != ErrorCode::Unconfirmed)
             });
             left.is_empty()
