@@ -49,6 +49,7 @@ impl Retry {
         let ownership = &reader.ownership;
         ownership.check_open()?;
         self.failures += 1;
+        tracing::trace!(volume = ownership.info.name, ?at, ?failure, "no piece has supplied a slot");
         // The first failure is usually a race with cleaning or encoding, of which we have heard by now.
         if self.failures == 1 {
             return Ok(());

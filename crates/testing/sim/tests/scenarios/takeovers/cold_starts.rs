@@ -2,12 +2,12 @@
 
 use std::rc::Rc;
 
-use weir_commands::admin::MaintainNode;
+use weir_commands::admin::{ForgetNode, MaintainNode};
 use weir_commands::recovery::{GoOn, Recovery};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::WarningCode;
+use weir_wire::{ErrorCode, WarningCode};
 
 use crate::metadata::recovery::{erase_in_a_blackout, patient, recorders};
 use crate::{SECOND, copies, is_read_within, replicated};
@@ -259,6 +259,15 @@ fn three_copies_are_served_unaided_beside_two_if_two_recorders_die_with_the_cont
     assert!(is_served_after_an_outage(&cluster, kill), "it waits for a word");
 }
 
+/// No room is then left for three copies.
+fn kill_two_of_four_and_the_owner(cluster: &Cluster) {
+    for &node in &cluster.first_extent_nodes()[..2] {
+        cluster.process(Node(node)).lose_power();
+    }
+    cluster.restart(Gateway(0));
+}
+
+/// The copy that is left cannot tell this write from one that has reached no other.
 #[test]
 #[should_panic(expected = "the read waits")]
 fn a_volume_is_read_after_a_takeover_although_its_last_writes_have_nowhere_to_be_copied() {
@@ -266,11 +275,82 @@ fn a_volume_is_read_after_a_takeover_although_its_last_writes_have_nowhere_to_be
     let volume = replicated(&cluster, 3, 8);
     let guest = cluster.attach(&volume, 0);
     guest.write(0..8);
-    for &node in &cluster.first_extent_nodes()[..2] {
-        cluster.process(Node(node)).lose_power();
-    }
-    cluster.restart(Gateway(0));
+    kill_two_of_four_and_the_owner(&cluster);
     assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND), "the read waits");
+}
+
+#[test]
+fn a_volume_that_had_come_to_rest_is_read_whole_after_a_takeover_beside_two_dead_nodes() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, patient(4));
+        let volume = replicated(&cluster, 3, 256);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(SECOND / 4);
+        kill_two_of_four_and_the_owner(&cluster);
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
+    }
+}
+
+#[test]
+fn only_the_blocks_of_the_last_write_wait_after_a_takeover_that_has_nowhere_to_copy_them() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, patient(4));
+        let volume = replicated(&cluster, 3, 256);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..16);
+        guest.write(8..12);
+        kill_two_of_four_and_the_owner(&cluster);
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
+        let reader = cluster.attach(&volume, 1);
+        reader.verify(12..24);
+        let mut last = Box::pin(reader.begin_read(7..9));
+        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut last), None, "seed {seed}");
+        cluster.heal();
+        assert_eq!(cluster.wait("the read", last), weir_sim::Outcome::Done);
+    }
+}
+
+/// The command ends with the first answer that the cell is whole.
+#[test]
+fn one_word_is_enough_after_a_lost_store_although_a_node_has_started_without_its_disks() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, patient(5));
+        let volume = replicated(&cluster, 2, 256);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        let late = cluster.first_extent_nodes()[0];
+        cluster.black_out();
+        ["slow", "flash"]
+            .into_iter()
+            .flat_map(|tier| cluster.drives_of(late, tier))
+            .for_each(|it| it.unplug());
+        cluster.stores[0].replace(Default::default());
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+        cluster.world.run_for(10 * SECOND);
+        let word = GoOn { gate: Gate::early(), without: vec![Node(late).to_string()] };
+        cluster.wait_until("the word to be taken", || cluster.ask(&word) == Recovery::Whole);
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
+    }
+}
+
+#[test]
+fn status_says_whom_to_forget_first_if_its_word_would_leave_out_a_quorum() {
+    let cluster = Cluster::new(1, patient(3));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.close_volumes();
+    cluster.black_out();
+    cluster.heal_but_for(&[1, 2]);
+    cluster.world.run_for(10 * SECOND);
+    let advice =
+        || cluster.status().warning(WarningCode::AwaitsGoOn).map(|it| it.message.clone()).unwrap_or_default();
+    assert!(advice().contains("`weir node forget n2`"), "{}", advice());
+    let forget = ForgetNode { name: Node(2).to_string(), even_with_last_copies: Added::always(true) };
+    assert!(cluster.ask(&forget).err().is_none_or(|why| why.code == ErrorCode::Unconfirmed));
+    assert!(!advice().contains("weir node forget"), "{}", advice());
+    let word = GoOn { gate: Gate::early(), without: vec![Node(1).to_string()] };
+    cluster.wait_until("the word to be taken", || cluster.ask(&word) == Recovery::Whole);
 }
 
 #[test]
