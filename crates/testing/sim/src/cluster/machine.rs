@@ -101,10 +101,23 @@ impl Cluster {
         };
         let monitor = Default::default();
         let running = weir_controller::run_monitored(process.host(), config, store, secrets, memory, monitor);
+        let (expected_exits, exiting) = (self.expected_exits.clone(), process.clone());
         process.spawn(async move {
             let Err(error) = running.await;
-            panic!("{machine} gave up: {error}");
+            let was_expected =
+                expected_exits.borrow_mut().insert(machine, Some(error.to_string())) == Some(None);
+            assert!(was_expected, "{machine} gave up: {error}");
+            exiting.crash();
         });
+    }
+
+    /// Restarts a controller that is expected to give up, and returns its reason.
+    pub fn restart_in_vain(&self, controller: Machine) -> String {
+        self.expected_exits.borrow_mut().insert(controller, None);
+        self.restart(controller);
+        let reason = || self.expected_exits.borrow()[&controller].clone();
+        self.wait_until("a controller to give up", || reason().is_some());
+        reason().unwrap_or_default()
     }
 
     fn launch_directory(&self, machine: Machine, process: &Process) {

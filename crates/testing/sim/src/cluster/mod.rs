@@ -44,6 +44,8 @@ pub struct Cluster {
     processes: RefCell<BTreeMap<Machine, Process>>,
     /// Dropping one tells its gateway to stop.
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
+    /// The controllers that are expected to give up, and why each has.
+    expected_exits: Rc<RefCell<BTreeMap<Machine, Option<String>>>>,
     /// How many times each gateway has been started.
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
     checks_jobs: Cell<bool>,
@@ -104,6 +106,7 @@ impl Cluster {
             bucket: SimBucket::new(&world.host()),
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
+            expected_exits: Rc::default(),
             gateway_runs: RefCell::default(),
             checks_jobs: shape.checks_jobs.into(),
             awaits_upgrade: Cell::new(shape.first_version < ClusterVersion::OF_THIS_RELEASE),

@@ -167,13 +167,16 @@ fn a_root_key_that_is_taken_away_too_early_is_warned_of_and_still_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "which this controller lacks")]
 fn a_controller_without_the_root_key_says_so_and_does_not_lead() {
     let cluster = Cluster::new(1, shape());
-    let _written = written(&cluster, "disk");
+    let (volume, _guest) = written(&cluster, "disk");
     cluster.give_root_keys(1, &[1]);
-    cluster.restart(Controller(1));
-    cluster.world.run_for(5 * SECOND);
+    let began = cluster.world.elapsed();
+    let reason = cluster.restart_in_vain(Controller(1));
+    assert!(reason.contains("which this controller lacks"), "{reason}");
+    assert!(cluster.world.elapsed() - began <= 5 * SECOND);
+    cluster.read_back(&volume, 1);
+    assert_ne!(cluster.active_controller(), Controller(1));
 }
 
 #[test]
