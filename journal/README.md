@@ -495,10 +495,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One seed judged the reads of a flood, which vary tenfold between seeds](bugs/one-seed-judged-the-reads-of-a-flood.md)
 - [One tenant takes every connection of a gateway](bugs/one-tenant-takes-every-connection.md)
 - [One token could be given to two volumes](bugs/one-token-on-two-volumes.md)
-- [After a lost store and a late mount, `go-on` must be given twice](bugs/one-word-is-not-enough.md)
+- [After a lost store and a late mount, `go-on` had to be given twice](bugs/one-word-is-not-enough.md)
 - [Another volume's empty extents took reserved room](bugs/open-extents-take-reserved-room.md)
 - [A clone showed another tenant's names (P55)](bugs/origin-of-another-tenant.md)
-- [New seeds find requests that wait in an outage of the controllers](bugs/other-waits-in-an-outage.md)
+- [New seeds found reads that waited in an outage of the controllers](bugs/other-waits-in-an-outage.md)
 - [A node's brief pause threw away a whole flush, and fills stood still](bugs/outputs-given-up-for-a-pause.md)
 - [One dead link disconnected a writer that kept to its own range](bugs/overlapping-writes-and-a-dead-link.md)
 - [An import that had been overwritten never ended](bugs/overwritten-import-never-ended.md)
@@ -530,7 +530,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Without controllers, a reader stopped if its volume had no owner](bugs/reader-without-an-owner.md)
 - [Thousands of readers that left together deposed every leader](bugs/readers-depose-every-leader.md)
 - [Clones that were only read stopped all writes](bugs/reading-clones-stops-writes.md)
-- [Open: reads wait for ten minutes after a takeover beside two dead nodes](bugs/reads-wait-after-a-takeover.md)
+- [Reads waited for ten minutes after a takeover beside two dead nodes](bugs/reads-wait-after-a-takeover.md)
 - [Real disks and kernels do more than files did](bugs/real-disks.md)
 - [A recovery said that the metadata was whole](bugs/recovery-says-whole.md)
 - [A recovery kept asking for names that it had been given](bugs/recovery-without-two-never-ends.md)

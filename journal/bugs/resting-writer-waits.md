@@ -1,12 +1,9 @@
 # A guest that has rested since a change of owner cannot write in an outage
 
-This is open. An independent test of the clients found it, and release 0.3.0 has it too. The write waits for the whole outage, although there is credit. Nothing wrong is answered.
+This is open for shared volumes. An independent test of the clients found it, and release 0.3.0 has it too. The write waits for the whole outage, although there is credit. Nothing wrong is answered.
 
-| Before the outage | Why the write needs a controller |
-|---|---|
-| An NVMe host's first gateway was restarted | The standby has become the owner, and has got the claim ahead. The host goes back to its first path, and never tries the one that could write |
-| A shared volume got another owner, as it may when a neighbour is detached | That owner refuses the connection's old write sequence. A claim ahead renews the permit, and not the opening |
+**Cause.** A shared volume gets another owner, as it may when a neighbour is detached. That owner does not know who has written what, so it [refuses the connection's old write sequence](owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections). The client must connect again, which [needs a controller](waits-in-an-outage.md#a-client-that-connects-again).
 
-**Fixes that have not been built.** The first needs a resting path to take the volume back, which must never take it from a path that is in use. The second needs a session to be reopened ahead of its write, which only NVMe allows.
+**Rejected on paper.** The gateway cannot give a resting connection a new sequence, since a write that the client has long given up may still be on its way through it. It could close the connection ahead, while a controller answers. But that would disconnect clients that only ever read, with no fault at all.
 
-**Tests.** The two `a_host_that_has_rested_since_*` in `gateways::linux_hosts` are expected to fail.
+**Test.** `a_host_that_has_rested_since_its_shared_volume_changed_owners_writes_without_controllers` is expected to fail.

@@ -8,7 +8,7 @@ An independent check of clients' records had two NVMe hosts write some of the sa
 
 **Cause.** A conflict reopens the session under a new fencing token, which only a leader gives. All its writes are held meanwhile. An NBD client is closed, and cannot connect again.
 
-**A fix that has not been built.** An NVMe session could be reopened with the owner alone, under its old token, with a new write sequence and a probe. But the owner takes a refused token for a connection that is about to close, and tells abandoned writes by their tokens. So that changes the protocol, and needs a model first.
+**Why the path must close.** Nothing that a host says over it proves that it has not given the write up and repeated it elsewhere. Only a new connection does, so the fix would be to [let one in without a controller](waits-in-an-outage.md#a-client-that-connects-again).
 
 ## Connecting together
 

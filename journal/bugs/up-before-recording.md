@@ -61,3 +61,12 @@ Otherwise it lost a saved change in 14 steps. The new leader saves with the new 
 
 So one of the two ways out of a change must go. But 0.3.0 calls changes off, and its leaders can precede or follow this one. Without that way, writes also stop if the new set fails instead.
 To drop the old set before its leases have ended would close the window too, but a later leader must then know of those leases, and 0.3.0 would not read such a record. Either needs a new version. Until then a node must return or be forgotten.
+
+## Why a new leader does not finish the change
+
+The old leader may go on with the next recorders alone, since it has saved its own term on both sets. We tried on paper to let a new leader do so once its store is validated, with a mark in the store that the change had been saved.
+
+That serves older bytes. Say the former recorders are A to D, and the new leader hears only C and D of them. The old one may have called the change off, in a commit that reached just A and B, and that a store which has gone back lacks.
+The new leader saves writes on the next set. A third leader loses the store, and hears A and B. Their copy names only the former set, and two of those are enough to validate it and to serve reads.
+
+So a term must first be saved on both sets, unless the mark also forbids calling the change off. That would stop the cell if the next set were the one to fail, which is as likely. `a_new_leader_finishes_a_change_of_recorders_although_the_former_ones_can_no_longer_save` is expected to fail.
