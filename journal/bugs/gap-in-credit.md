@@ -30,12 +30,12 @@ Now the size goes by the credit as before, and the gateway makes it smaller when
 
 These credits still end before the next is given:
 
-- One that has been used. A holder that has restarted cannot add to its notebook, and a new notebook would number the pieces and derive their keys differently. That needs two credits at a time, and [so version 11](#why-a-used-credit-needs-version-11).
+- One that has been used, until the upgrade to version 12 is finished. From then on it [gets a sequel](#a-used-credit-gets-a-sequel), unless its room is needed or used up, or a command waits for a third copy.
 - One whose room is needed at once, as when a node drains that has most of it.
 - One that must grow more than eightfold, or needs more holders than it had when the leader took over. Only the leader that gave it knows that it has spare identifiers.
 - One whose gateway runs another release than the leader.
 
-**Tests.** In [`early_outages.rs`](../../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs), `a_guest_goes_on_if_the_controllers_are_lost_while_its_credit_is_being_replaced` failed before. The four after it also lose the gateway, and the last shows what is left.
+**Tests.** In [`early_outages.rs`](../../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs), `a_guest_goes_on_if_the_controllers_are_lost_while_its_credit_is_being_replaced` failed before. The four after it also lose the gateway.
 
 On real processes four volumes kept moving among three gateways, and the controller was killed eight times. No writer waited for a second, and no block was lost. One gateway ran 4c34823a, and so did the controller in two of the rounds.
 
@@ -60,6 +60,22 @@ Sooner or later a used credit must therefore end before the next can be drawn on
 | Revise a used credit for as long as its notebook serves | The expected failure would pass, but the gap would only move to the next restart of a holder. Meanwhile every holder would keep an open piece of a 32nd of the credit, which the space map does not count |
 | Pass through an edition without a key, so that the origin can move | All that is written in an outage at that moment would be unsigned, and a holder could forge notes |
 | Record two credits in a way that 0.3.0 refuses | A cell that goes back to 0.3.0 at that moment would have no leader |
+
+## A used credit gets a sequel
+
+Writes stopped if the controllers were lost again just after an outage, which is when that is most likely.
+
+**Deleting the rule would not do.** A used credit could simply be kept. But it can no longer be revised, so the gap would come with the next restart of a node or change of shares, and each holder would keep its notebook meanwhile.
+
+**Fix.** The leader records one more number in the credit, which is where the pieces of its **sequel** begin. The sequel has the same holders and the room that is left, no notes, and a key that is derived from the former. So nothing else that the leader asks of a credit changes.
+The gateway turns to it once it has handed in all its notes. When it names the sequel, the leader lets that take the credit's place, with no fence. It has no notes, so an ordinary revision then gives it back its room.
+If the gateway dies, the leader ends the credit and then the sequel, since it cannot know which was in use.
+
+**The model** is [`credit_sequel.rs`](../../crates/testing/model/src/credit_sequel.rs). It holds, and catches four planted flaws. It shares no code with the product.
+
+**Cost.** A field in the record and a kind of news, both of version 12. A gateway that dies between the two steps takes a second round of fences.
+
+**Tests.** `a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_being_replaced` was expected to fail. `nothing_stops_or_is_lost_while_a_used_credit_gets_its_sequel` also loses the gateway.
 
 ## A pending revision outlived its premises
 

@@ -19,6 +19,7 @@
 //! [`running_ahead`] has what a leader may show before that copy has it.
 //! [`leases`] has the leases that those nodes hold, and [`grace`] those that a new leader has them hold from later on.
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
+//! [`credit_sequel`] has how one that has been used is replaced.
 //! [`writers`] has which of a volume's connections may write.
 //! [`fences`] has how a client's right to write is ended, and [`nvme_hosts`] which NVMe host an attachment belongs to.
 //! [`uses`] has when a volume counts as unused.
@@ -32,6 +33,7 @@ pub mod commits;
 mod copy;
 pub mod credit;
 pub mod credit_revision;
+pub mod credit_sequel;
 mod cut;
 pub mod fences;
 pub mod grace;

@@ -111,6 +111,9 @@ pub enum CreditNews {
     /// If the gateway has an edition of it, it should [ask](crate::control::credit_revision::ReviseCredit) how that stands. It must stop
     /// at once to draw on the groups that have no room here.
     New(Box<Credit>),
+    /// It is the one that the gateway has named, and this is its [sequel](Credit::sequel) after so many notes. The gateway turns to
+    /// that only if it has made just those, and has handed them in.
+    Sequel(Gate<12>, u32, Box<Credit>),
 }
 
 impl Group {
@@ -181,6 +184,12 @@ impl Credit {
             cold: Added::default(),
             repeats: Added::default(),
         })
+    }
+
+    /// Returns the credit that has this one's remaining room and no notes, so that it can be revised. It has other pieces from
+    /// `id` on, and another key.
+    pub fn sequel(&self, id: PieceId) -> Self {
+        Self { id, notes: 0, key: self.key_of_extent(u32::MAX), ..self.clone() }
     }
 
     /// With one key for all, a node could pass off one extent's slot as another's.

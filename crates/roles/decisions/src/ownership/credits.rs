@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::time::Duration;
 
+use weir_core::compat::Added;
 use weir_core::log_end::{Answer, FencedCopy, Trust};
 use weir_core::{NodeId, PieceId, SessionId};
 use weir_host::Instant;
@@ -23,6 +24,8 @@ use crate::membership::Membership;
 use crate::records::{CreditRecord, Key};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(80);
+/// So many piece identifiers are set aside for a credit's notebook.
+pub const MOST_HOLDERS: u64 = 16;
 /// A store is prompt while it confirms renewals this soon, and this often.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 
@@ -39,6 +42,8 @@ pub struct OpenCredit {
     pub lowest_id: PieceId,
     revision: Option<Revision>,
     pub revisions_begun: u32,
+    /// When this leader has recorded a sequel, and what must be saved before that is shown.
+    pub sequel_given: Option<(Instant, SaveTicket)>,
 }
 
 /// A [revision](weir_wire::control::credit_revision) that is under way. A new leader begins another.
@@ -90,7 +95,13 @@ impl OpenCredit {
             holders,
             revision,
             revisions_begun,
+            sequel_given: None,
         }
+    }
+
+    /// Returns the sequel as of the notes that have been taken.
+    pub fn sequel(&self) -> Option<Credit> {
+        self.record.sequel.get().map(|&id| self.record.credit.sequel(id))
     }
 
     pub fn is_revisable(&self) -> bool {
@@ -233,6 +244,32 @@ impl Credits {
         assert!(former.is_none(), "a session has one credit at a time");
     }
 
+    pub fn give_sequel(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        sequel: Added<12, PieceId>,
+        ticket: SaveTicket,
+    ) {
+        if let Some(open) = self.all.get_mut(&id) {
+            (open.record.sequel, open.sequel_given) = (sequel, Some((cx.now, ticket)));
+            cx.put(Key::Credit(id), &open.record);
+        }
+    }
+
+    /// Puts the credit's sequel in its place, and returns the former. All its notes must have been taken. If it was ending, so is
+    /// the sequel.
+    pub fn turn_to_sequel(&mut self, cx: &mut Context, id: SessionId) -> Option<OpenCredit> {
+        let open = self.all.get_mut(&id)?;
+        let record = CreditRecord { credit: open.sequel()?, sequel: Added::default(), ..open.record.clone() };
+        cx.put(Key::Credit(id), &record);
+        cx.wake();
+        let lowest_id =
+            PieceId(record.credit.origin().0.saturating_sub(MOST_HOLDERS).min(record.credit.id.0));
+        let next = OpenCredit { lowest_id, noted_at: open.noted_at, ..OpenCredit::new(record, None) };
+        Some(std::mem::replace(open, next))
+    }
+
     pub fn begin_revision(&mut self, cx: &mut Context, id: SessionId, steps: [Credit; 2], share_bytes: u64) {
         let [first, last] = steps;
         self.all.entry(id).and_modify(|open| open.revisions_begun += 1);
@@ -355,7 +392,9 @@ impl Credits {
     /// Takes out of an inventory the pieces that notes may yet claim, so that they are not deleted as orphans.
     pub fn sift_inventory(&self, held: &mut Vec<Holding>) {
         let ranges = self.all.values().map(|open| open.lowest_id..open.record.credit.pieces().end);
-        let ends: BTreeMap<PieceId, PieceId> = ranges.map(|range| (range.start, range.end)).collect();
+        let sequels = self.all.values().filter_map(OpenCredit::sequel).map(|it| it.pieces());
+        let ends: BTreeMap<PieceId, PieceId> =
+            ranges.chain(sequels).map(|range| (range.start, range.end)).collect();
         held.retain(|it| ends.range(..=it.piece).next_back().is_none_or(|(_, &end)| it.piece >= end));
     }
 }

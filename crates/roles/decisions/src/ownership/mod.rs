@@ -40,7 +40,7 @@ mod volumes;
 
 pub use actions::{Action, State};
 pub use claims::ClaimDecision;
-pub use credits::{Credits, OpenCredit};
+pub use credits::{Credits, MOST_HOLDERS, OpenCredit};
 pub use notifications::{Priority, Provisions};
 pub use nvme_hosts::RefusedHost;
 pub use reservations::resize;

@@ -392,6 +392,8 @@ pub struct CreditRecord {
     pub is_ending: bool,
     /// The holders that are not waited for.
     pub given_up: Vec<NodeId>,
+    /// The identifier of the credit's [sequel](Credit::sequel), to which its gateway may have turned.
+    pub sequel: Added<12, PieceId>,
 }
 
 /// How many nodes reach a controller.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_commands::admin::Unready;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::log_end::Answer;
 use weir_core::{
     AfterBlackout, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, Policy, SessionId, VolumeId, slot,
@@ -28,6 +28,12 @@ impl ControllerState {
                     && open.revision().is_none()
                     && !self.is_crowded(&open.record.credit) =>
             {
+                let sequel = self.sequel_to_show(session).zip(Gate::open(self.cell.cluster_version()).ok());
+                let news = |(it, gate)| CreditNews::Sequel(gate, open.record.credit.notes, Box::new(it));
+                return sequel.map_or(CreditNews::Same, news);
+            }
+            // The record follows once the store has been validated.
+            Some(open) if held.is_some() && held.as_ref() == open.record.sequel.get() => {
                 return CreditNews::Same;
             }
             // The gateway has this edition, so it need not have been saved.
@@ -73,9 +79,29 @@ impl ControllerState {
         (is_saved && self.is_validated()).then_some(&open.record.credit)
     }
 
+    fn sequel_to_show(&self, session: SessionId) -> Option<Credit> {
+        self.credit_to_show(session)?;
+        let open = &self.credits[&session];
+        open.sequel().filter(|_| open.sequel_given.is_none_or(|(_, ticket)| self.nodes.is_saved(ticket)))
+    }
+
+    /// A gateway that names the sequel has handed in all notes of the credit before it, and makes no more. So no notebook is fenced.
+    pub(super) fn note_credit_named(&mut self, session: SessionId, named: Option<PieceId>) {
+        let sequel = self.credits.get(&session).and_then(|open| open.record.sequel.get().copied());
+        if named.is_some()
+            && named == sequel
+            && self.is_validated()
+            && let Some(former) = self.credits.turn_to_sequel(&mut self.cx, session)
+        {
+            self.delete_notebook(&former.record.credit);
+            self.credits.review_at = self.cx.now;
+        }
+    }
+
     pub(super) fn provisions_for(&self, session: SessionId) -> Provisions {
-        let credit =
-            self.credit_to_show(session).map(|it| (it.origin(), self.credits[&session].revisions_begun));
+        let origin =
+            self.sequel_to_show(session).as_ref().or(self.credit_to_show(session)).map(Credit::origin);
+        let credit = origin.map(|origin| (origin, self.credits[&session].revisions_begun));
         Provisions { credit, roster_serial: self.recording().roster_serial() }
     }
 
@@ -141,6 +167,7 @@ impl ControllerState {
         if !seen.is_some_and(|seen| self.cell.follows(seen)) {
             return Err(Refusal::StaleStore);
         }
+        self.note_credit_named(session, Some(credit));
         let Some(taken) = self.credit(session, credit).map(|credit| credit.notes) else { return Ok(()) };
         if first > taken || notes.len() > MAX_NOTES_PER_CALL as usize {
             return Err(Refusal::Invalid(format!(
@@ -284,8 +311,18 @@ impl ControllerState {
                 .iter()
                 .for_each(|&id| self.volumes.put_in_doubt(&mut self.cx, id));
         }
+        if let Some(former) = self.credits.turn_to_sequel(&mut self.cx, session) {
+            self.delete_notebook(&former.record.credit);
+            return self.go_on_ending_credit(session);
+        }
         let ended = self.credits.end(&mut self.cx, &self.nodes, &mut self.sessions, session);
-        let credit = ended.record.credit;
+        self.delete_notebook(&ended.record.credit);
+        self.sessions.end_if_dead(&mut self.cx, &mut self.volumes, session);
+        self.credits.review_at = self.cx.now;
+        self.give_credits_once_all_have_changed();
+    }
+
+    fn delete_notebook(&mut self, credit: &Credit) {
         let bytes = if credit.notes > 0 { slot::piece_bytes(credit.most_notes) } else { 0 };
         for (piece, _) in credit.notebook() {
             self.space.add_pending_delete(&self.nodes, piece, bytes);
@@ -294,9 +331,6 @@ impl ControllerState {
         for &node in credit.incarnations.keys().filter(|_| credit.notes > 0) {
             self.nodes.expect_orphan(self.cx.now, node);
         }
-        self.sessions.end_if_dead(&mut self.cx, &mut self.volumes, session);
-        self.credits.review_at = self.cx.now;
-        self.give_credits_once_all_have_changed();
     }
 
     /// Takes an operator's word that no credit is to wait for this holder, unless its gateway still runs and knows the notes itself.

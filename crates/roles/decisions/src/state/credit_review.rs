@@ -1,20 +1,19 @@
 //! Decides when a session is given [credit](weir_wire::types::credit), and when that must change.
 //!
 //! A credit is [revised](weir_wire::control::credit_revision) wherever that can be done, since its gateway has none between the end of one
-//! and the next.
+//! and the next. One that has been used is first given a [sequel](Credit::sequel).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::compat::Gate;
-use weir_core::compat::Software;
+use weir_core::compat::{Added, Gate, Software};
 use weir_core::{Incarnation, NodeId, Panel, PieceId, Policy, Roster, SessionId, VolumeId};
 use weir_wire::control::credit_revision::{Editions, ReviseCredit};
 use weir_wire::types::credit::{Credit, Group};
 
 use super::ControllerState;
 use crate::membership::Node;
-use crate::ownership::OpenCredit;
+use crate::ownership::{MOST_HOLDERS, OpenCredit};
 use crate::records::CreditRecord;
 use crate::space::{Cover, LEAST_CREDIT_BYTES};
 
@@ -25,8 +24,6 @@ const MOST_PER_STEP: usize = 16;
 pub(super) const SETTLED_AFTER: Duration = Duration::from_secs(2);
 /// A notebook takes a slot for each, from its first note on.
 const MOST_NOTES: u64 = 1 << 17;
-/// So many piece identifiers are set aside for a credit's notebook.
-const MOST_HOLDERS: u64 = 16;
 /// Each revision that a change of leader cuts short leaves more groups.
 const MOST_GROUPS: usize = 512;
 /// No revision gives a credit more notes, so one that has grown so many times over is replaced.
@@ -190,6 +187,9 @@ impl ControllerState {
             if is_still_due && self.can_revise(id) && self.credits[&id].revision().is_none() {
                 tracing::debug!(session = %id, why, "revising a credit");
                 revised.push(id);
+            } else if is_still_due && let Some(gate) = self.may_give_sequel(id) {
+                tracing::debug!(session = %id, why, "giving a credit a sequel");
+                self.give_sequel(gate, id);
             } else {
                 self.end_credit(id, why);
             }
@@ -204,6 +204,29 @@ impl ControllerState {
         }
     }
 
+    /// A sequel has the same room, so it is of no use if that is needed or has been used up.
+    fn may_give_sequel(&self, id: SessionId) -> Option<Gate<12>> {
+        let CreditRecord { credit, sequel, .. } = &self.credits[&id].record;
+        let is_of_use = credit.notes > 0
+            && sequel.get().is_none()
+            && credit.groups.iter().any(|group| group.data_bytes() > 0)
+            && self.space.cover() == Cover::Ample
+            && !self.is_crowded(credit);
+        Gate::open(self.cell.cluster_version()).ok().filter(|_| is_of_use)
+    }
+
+    fn give_sequel(&mut self, gate: Gate<12>, id: SessionId) {
+        let credit = &self.credits[&id].record.credit;
+        let sequel = credit.sequel(self.id_of_next_credit(&credit.holders));
+        self.space.issue_pieces_below(sequel.pieces().end);
+        let ticket = self.ask_to_save();
+        self.credits.give_sequel(&mut self.cx, id, Added::new(gate, sequel.id), ticket);
+    }
+
+    fn id_of_next_credit(&self, holders: &Roster<NodeId>) -> PieceId {
+        PieceId(self.space.next_piece_id().0 + MOST_HOLDERS.saturating_sub(holders.members().len() as u64))
+    }
+
     fn why_outdated(
         &self,
         id: SessionId,
@@ -213,8 +236,10 @@ impl ControllerState {
         let open = &self.credits[&id];
         let CreditRecord { credit, share_bytes, is_ending, .. } = &open.record;
         let steady_for = self.steady_for(id).filter(|_| !is_ending)?;
-        if let Some(revision) = open.revision() {
-            let waited = steady_for.min(self.cx.now - revision.offered_at);
+        let sequel_given_at =
+            open.record.sequel.get().map(|_| open.sequel_given.map_or(self.began, |it| it.0));
+        if let Some(offered_at) = open.revision().map(|it| it.offered_at).or(sequel_given_at) {
+            let waited = steady_for.min(self.cx.now - offered_at);
             let may_wait = self.is_held_up_by_store(id) && !self.is_crowded(credit);
             return (waited >= ACCEPTED_WITHIN && !may_wait).then_some("its gateway accepts no offer");
         }
@@ -259,10 +284,9 @@ impl ControllerState {
     ) -> Credit {
         let nodes = groups.iter().flat_map(|group| &group.nodes).chain(holders.members());
         let most_notes = self.space.entries_for(groups.iter().map(|group| group.piece_bytes).sum());
-        let spare_ids = MOST_HOLDERS.saturating_sub(holders.members().len() as u64);
         Credit {
             gate,
-            id: PieceId(self.space.next_piece_id().0 + spare_ids),
+            id: self.id_of_next_credit(holders),
             holders: holders.clone(),
             incarnations: nodes.map(|&node| (node, self.nodes[node].record.incarnation)).collect(),
             groups,
@@ -340,7 +364,13 @@ impl ControllerState {
             tracing::debug!(session = %id, bytes = credit.bytes(), share_bytes, "giving credit");
             let lowest_id = self.space.next_piece_id();
             self.space.issue_pieces_below(credit.pieces().end);
-            let record = CreditRecord { credit, share_bytes, is_ending: false, given_up: Vec::new() };
+            let record = CreditRecord {
+                credit,
+                share_bytes,
+                is_ending: false,
+                given_up: Vec::new(),
+                sequel: Default::default(),
+            };
             let ticket = self.ask_to_save();
             self.credits.give(&mut self.cx, &mut self.sessions, id, record, lowest_id, ticket);
         }

@@ -34,7 +34,9 @@ impl ControllerState {
             )
         });
         let lease = self.sessions.renew_lease(&mut self.cx, &self.nodes, &renew, revives)?;
-        self.credits.note_held(id, renew.credit.get().copied().flatten());
+        let held = renew.credit.get().copied().flatten();
+        self.note_credit_named(id, held);
+        self.credits.note_held(id, held);
         // An NVMe host does not use a path whose size is out of date, and the last term may not have got to say that.
         if self.sessions.note_portal(&mut renew) {
             for &volume in renew.in_use.get().into_iter().flatten() {

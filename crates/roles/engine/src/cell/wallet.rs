@@ -87,8 +87,20 @@ impl Wallet {
     pub fn take_news(&self, session: SessionId, news: CreditNews) -> Option<Arc<Account>> {
         let present = self.account_of(session);
         let origin = present.as_ref().map(|account| account.book().editions.recorded.origin());
+        // Another thread may be drawing, so the look and the end are one step.
+        let ends_after = |notes| {
+            let end = |book: &mut Book| {
+                let is_due = [book.count(), book.handed_in] == [notes; 2];
+                book.is_over |= is_due;
+                is_due
+            };
+            present.as_ref().is_some_and(|account| account.change(end))
+        };
         let recorded = match news {
             CreditNews::New(credit) if origin < Some(credit.origin()) && credit.notes == 0 => *credit,
+            CreditNews::Sequel(_, notes, credit) if origin < Some(credit.origin()) && ends_after(notes) => {
+                *credit
+            }
             CreditNews::New(credit) if origin == Some(credit.origin()) => {
                 let barred = credit.groups_without_room();
                 present?.change(|book| (book.is_good, book.has_news, book.barred) = (true, true, barred));
@@ -96,7 +108,8 @@ impl Wallet {
             }
             news => {
                 let mut book = present.as_ref()?.book();
-                (book.is_good, book.barred) = (matches!(news, CreditNews::Same), Vec::new());
+                (book.is_good, book.barred) =
+                    (matches!(news, CreditNews::Same | CreditNews::Sequel(..)), Vec::new());
                 return None;
             }
         };

@@ -23,7 +23,13 @@ fn give_credit(rig: &mut Rig, session: SessionId) {
         widened: Vec::new(),
         key: None,
     };
-    let record = CreditRecord { credit, share_bytes: 0, is_ending: false, given_up: Vec::new() };
+    let record = CreditRecord {
+        credit,
+        share_bytes: 0,
+        is_ending: false,
+        given_up: Vec::new(),
+        sequel: Default::default(),
+    };
     let ticket = cell.ask_to_save();
     cell.credits.give(&mut cell.cx, &mut cell.sessions, session, record, CREDIT, ticket);
 }

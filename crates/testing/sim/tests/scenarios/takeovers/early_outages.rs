@@ -181,9 +181,7 @@ fn a_third_copy_is_not_confirmed_while_a_revision_for_two_is_pending() {
     }
 }
 
-/// C1
 #[test]
-#[should_panic(expected = "has stopped the guest")]
 fn a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_being_replaced() {
     let use_credit = |cluster: &Cluster, guest: &Guest| {
         kill_controllers(cluster);
@@ -198,6 +196,27 @@ fn a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_be
         cluster.world.run_for(delay);
         kill_controllers(&cluster);
         assert!(rewrites(&cluster, &guest), "an outage after {delay:?} has stopped the guest");
+    }
+}
+
+/// The gateway dies in the second outage, so the next leader has only the notebooks of the used credit and of its sequel.
+#[test]
+fn nothing_stops_or_is_lost_while_a_used_credit_gets_its_sequel() {
+    for delay in (1800..4200).step_by(60).map(|count| count * MILLISECOND) {
+        let cluster = Cluster::new(2, Shape { checks_jobs: true, ..shape(6) });
+        let volume = replicated(&cluster, 2, BLOCKS);
+        let guest = writer(&cluster, &volume);
+        for pause in [delay, Default::default()] {
+            kill_controllers(&cluster);
+            assert!(rewrites(&cluster, &guest), "an outage after {delay:?} has stopped the guest");
+            if pause.is_zero() {
+                cluster.process(Gateway(0)).lose_power();
+            }
+            cluster.heal();
+            cluster.stores[0].set_faults(|faults| faults.delay = 40 * MILLISECOND);
+            cluster.world.run_for(pause);
+        }
+        cluster.read_back(&volume, 1);
     }
 }
 
