@@ -17,7 +17,12 @@ A review of the admitted limits at 4c34823a counted each of these as a bug. All 
 Three rows of the known issues have this one cause. An NVMe host's path to a shared volume is closed [at a conflict](shared-hosts-wait.md#in-an-outage) and [after a change of owner](resting-writer-waits.md), and any client may lose its connection. Each then needs a lookup.
 
 A gateway's memory is no proof here. It reports a connection's end at once, and cannot tell whether a leader that does not answer has heard that. If one has, it confirms a detach without asking this gateway, which would then let the ended attachment read what the next user writes.
-A fix would keep the ended connection on record for some seconds, as a client that evictions reach, and give its token and permit to the next connection of that attachment once its writes have ended. That delays every goodbye and every absence, on which the drivers' fences rest. It was weighed on paper, and not built.
+
+So the end would have to stay unreported until a controller has answered again, and the next connection of that attachment would inherit its fencing token and its permit. That has been weighed on paper, and not built. It has three traps, each of which gives a wrong answer:
+
+- The owner of a shared volume lets a connection overwrite its own writes. So a forwarded write of the old connection that is still on its way could land on a later one of the new.
+- A client without credentials may go on reading after its attachment has ended, so an old lookup does not show that the URI is still good. Only a permit does.
+- The first lookup of an NVMe host is from before the attachment was bound to it, so it would let in any host.
 
 ## The first 7 s after a blackout
 
