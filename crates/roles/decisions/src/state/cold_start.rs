@@ -146,9 +146,13 @@ impl ControllerState {
         let cell =
             if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
         let dismissed = self.recorders_to_dismiss(&Vec::from_iter(nodes.iter().cloned())).unwrap_or_default();
-        let first = self.recorder_that_may_extend_leases(&dismissed).map_or(String::new(), |name| {
-            format!("stop {name} for good and run `weir node forget {name}`, since those are a quorum of the recorders. Then ")
-        });
+        let first = match &self.recorders_that_may_extend_leases(&dismissed)[..] {
+            [] => String::new(),
+            quorum => format!(
+                "stop {} for good and run `weir node forget` for each, since a quorum of the recorders is away. If volumes still wait, ",
+                Vec::from_iter(quorum.iter().map(|name| name.as_str())).join(", ")
+            ),
+        };
         let warning = warning!(
             AwaitsGoOn,
             "Volumes wait, because {} {why}, {first}run `weir go-on --without {}{cell}`.",

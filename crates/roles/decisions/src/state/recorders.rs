@@ -265,21 +265,20 @@ impl ControllerState {
             && self.unheard_recorders().contains(name)
     }
 
-    /// Returns the first of these without which no lease could be recalled. A silent recorder may be running, and extending leases
-    /// by the roll that it has.
-    pub(super) fn recorder_that_may_extend_leases<'a>(&self, names: &'a [String]) -> Option<&'a String> {
-        let mut roster = self.recording().roster()?.clone();
+    /// Returns those of these recorders that must be forgotten before all can be given up. A silent one may be running, and
+    /// extending leases by the roll that it has.
+    pub(super) fn recorders_that_may_extend_leases<'a>(&self, names: &'a [String]) -> Vec<&'a String> {
+        let Some(mut roster) = self.recording().roster().cloned() else { return Vec::new() };
         let may_run = |name: &String| match self.nodes.named(name) {
             Ok(id) => !self.nodes[id].record.forgotten && !self.awaits_lost_copy_on(id),
             Err(_) => false,
         };
-        let (running, stopped): (Vec<_>, Vec<_>) = names.iter().partition(|name| may_run(name));
-        stopped.into_iter().for_each(|name| _ = roster.give_up(name));
-        running.into_iter().find(|name| roster.give_up(name) && !roster.recalls_every_lease())
+        let running = Vec::from_iter(names.iter().filter(|name| roster.give_up(name) && may_run(name)));
+        if roster.recalls_every_lease() { Vec::new() } else { running }
     }
 
     fn check_leases_can_be_recalled_without(&self, names: &[String]) -> Result<(), AdminError> {
-        match self.recorder_that_may_extend_leases(names) {
+        match self.recorders_that_may_extend_leases(names).pop() {
             None => Ok(()),
             Some(name) => Err(refusal!(
                 NodeDown,

@@ -345,11 +345,13 @@ fn status_says_whom_to_forget_first_if_its_word_would_leave_out_a_quorum() {
     cluster.world.run_for(10 * SECOND);
     let advice =
         || cluster.status().warning(WarningCode::AwaitsGoOn).map(|it| it.message.clone()).unwrap_or_default();
-    assert!(advice().contains("`weir node forget n2`"), "{}", advice());
-    let forget = ForgetNode { name: Node(2).to_string(), even_with_last_copies: Added::always(true) };
-    assert!(cluster.ask(&forget).err().is_none_or(|why| why.code == ErrorCode::Unconfirmed));
+    assert!(advice().contains("stop n1, n2 for good and run `weir node forget`"), "{}", advice());
+    for name in names(&[1, 2]).into_iter().flatten() {
+        let forget = ForgetNode { name, even_with_last_copies: Added::always(true) };
+        assert!(cluster.ask(&forget).err().is_none_or(|why| why.code == ErrorCode::Unconfirmed));
+    }
     assert!(!advice().contains("weir node forget"), "{}", advice());
-    let word = GoOn { gate: Gate::early(), without: vec![Node(1).to_string()] };
+    let word = GoOn { gate: Gate::early(), without: names(&[1, 2]).unwrap_or_default() };
     cluster.wait_until("the word to be taken", || cluster.ask(&word) == Recovery::Whole);
 }
 
