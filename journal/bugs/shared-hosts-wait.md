@@ -14,4 +14,5 @@ An independent check of clients' records had two NVMe hosts write some of the sa
 
 A host without multipath answers no probe after a reconnect, so the whole volume is held for it. The hosts get that hold one after another, and each waits for 5 s at most, since it sends no keep-alive meanwhile. One that goes on without it can meet a conflict, and is dropped 10 s later.
 
-A hold belongs to an attachment. So if two of its paths connect at once, the first to finish ends the other's hold. No fix has been tried for either.
+A hold belongs to an attachment. If two of its paths connected at once, the first to finish used to end the other's hold. The owner now counts the paths that it has told to go ahead, and the hold ends with the last of them, or after its 2 s.
+The call names no path, so one that gives up before its turn can still end the other's hold. The test is `a_volume_is_held_until_both_paths_of_an_attachment_have_left_it`.

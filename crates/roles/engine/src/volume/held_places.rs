@@ -33,6 +33,8 @@ pub struct HeldPlaces {
     next_volume_at: Instant,
     /// Those who wait for it, in order, and when each last asked. They hold up no write.
     next_in_line: Vec<(AttachmentId, Instant)>,
+    /// How many of an attachment's paths have been given the whole volume, and have not left it.
+    volume_holders: usize,
     /// The places under a cap that have not been used, and how long each was to last.
     unused: Vec<(Place, Duration)>,
 }
@@ -89,17 +91,25 @@ impl HeldPlaces {
         }
     }
 
-    /// Returns whether others are ahead, and so may still write.
+    /// Returns whether others are ahead, and so may still write. A path asks until they are not, and then leaves once.
     pub fn hold_volume(&mut self, attachment: AttachmentId, now: Instant) -> bool {
         self.places.retain(|place| now < place.until);
-        if !self.places.iter().any(|place| place.is_volume_of(attachment)) && !self.take_turn(attachment, now)
-        {
-            return true;
+        if !self.has_volume(attachment) {
+            if !self.take_turn(attachment, now) {
+                return true;
+            }
+            self.volume_holders = 0;
         }
         self.next_volume_at = now + HELD_FOR + BETWEEN_VOLUMES;
         self.add(Place { attachment, refused: None, bytes: 0..u64::MAX, until: now + HELD_FOR });
         let mut ahead = self.places.iter().take_while(|place| !place.is_volume_of(attachment));
-        ahead.any(|place| place.attachment != attachment)
+        let are_others_ahead = ahead.any(|place| place.attachment != attachment);
+        self.volume_holders += usize::from(!are_others_ahead);
+        are_others_ahead
+    }
+
+    fn has_volume(&self, attachment: AttachmentId) -> bool {
+        self.places.iter().any(|place| place.is_volume_of(attachment))
     }
 
     fn take_turn(&mut self, attachment: AttachmentId, now: Instant) -> bool {
@@ -118,7 +128,12 @@ impl HeldPlaces {
 
     pub fn leave_volume(&mut self, attachment: AttachmentId, now: Instant) {
         self.next_in_line.retain(|&(it, _)| it != attachment);
-        if self.places.extract_if(.., |place| place.is_volume_of(attachment)).count() > 0 {
+        if !self.has_volume(attachment) {
+            return;
+        }
+        self.volume_holders = self.volume_holders.saturating_sub(1);
+        if self.volume_holders == 0 {
+            self.places.retain(|place| !place.is_volume_of(attachment));
             self.next_volume_at = now + BETWEEN_VOLUMES;
         }
     }
@@ -172,13 +187,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the second path has lost its hold")]
     fn a_volume_is_held_until_both_paths_of_an_attachment_have_left_it() {
         let (mut held, attachment, now) = (HeldPlaces::default(), AttachmentId(1), Instant(0));
         assert!(!held.hold_volume(attachment, now));
         assert!(!held.hold_volume(attachment, now + ASKED_EVERY));
         held.leave_volume(attachment, now + ASKED_EVERY);
         assert!(!held.places.is_empty(), "the second path has lost its hold");
+        held.leave_volume(attachment, now + ASKED_EVERY);
+        assert!(held.places.is_empty());
     }
 
     #[test]
