@@ -5,6 +5,12 @@ Status said that they waited for nodes that were out of reach, although every no
 
 **The cause.** `Dispatcher::take` moves volumes as soon as the new thread exists. That thread has its own few files, but none for connections to the nodes. Clients may take every file, and none is kept for the gateway's own links.
 
-**It is open.** No fix has been tried. The bound on connections should follow from the cap on files, less what all threads need. A volume should move only to a thread that has connected, and status should name a lack of files.
+**The fix.** Before it moves volumes, the gateway sees that it could open enough files for their threads to connect to every node. Otherwise it logs a warning, and looks again after 10 s.
 
-**It has no test.** The simulator has no cap on files, and on real processes it takes a load that keeps a thread busy, which a loaded machine does not repeat reliably.
+**The other option** was to derive the bound on connections from the cap on files. An NVMe controller has any number of queues, and handshakes take files too, so that bound would not have kept any free.
+
+**The cost.** Such a gateway stays on the threads that it has. Each round of moves counts the process's files first.
+
+**What is left.** Clients can still take the last files, and a link that the gateway needs only later must then wait for one. Status does not name a lack of files.
+
+**The test** is `volumes_stay_on_their_thread_while_another_could_not_connect_to_the_nodes` in `scenarios::gateways::threads`.

@@ -97,6 +97,11 @@ pub trait Platform: net::Network {
         false
     }
 
+    /// Whether this process could open so many more files or sockets now.
+    fn has_spare_files(&self, _count: usize) -> bool {
+        true
+    }
+
     /// How far background work should slow down, from 0 to 1, so that the machine keeps cores free for threads that wake up.
     fn core_pressure(&self) -> f32 {
         0.0

@@ -86,6 +86,10 @@ impl Platform for Secured {
         self.plain.cores_are_short()
     }
 
+    fn has_spare_files(&self, count: usize) -> bool {
+        self.plain.has_spare_files(count)
+    }
+
     fn work_in_background(&self) {
         self.plain.work_in_background();
     }

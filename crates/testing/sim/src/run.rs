@@ -389,6 +389,7 @@ pub(crate) fn random_conditions(rng: &mut SmallRng) -> Conditions {
         sends_whole_segments: false,
         retransmissions_back_off: rng.random(),
         cores: rng.one_of([4, 8]),
+        spare_files: usize::MAX,
         poll_cost: micros(rng.one_of([0, 500])),
     }
 }

@@ -29,10 +29,12 @@ pub struct Conditions {
     pub news_is_overlooked: bool,
     /// How often a thread that asks whether it [is behind](weir_host::Platform::is_behind) falls behind for some milliseconds.
     pub falling_behind_rate: f64,
-    /// How many cores each machine says that it has.
     /// Otherwise no machine's time of day has been set.
     pub knows_time_of_day: bool,
+    /// How many cores each machine says that it has.
     pub cores: usize,
+    /// How many more files each process is told that it could open.
+    pub spare_files: usize,
     /// The processor time that a thread is told each of its polls has taken. No time passes for it.
     pub poll_cost: Duration,
     /// Bounds the drift of the clocks of processes that start from now on.
@@ -55,6 +57,7 @@ impl Default for Conditions {
             falling_behind_rate: 0.0,
             knows_time_of_day: false,
             cores: 8,
+            spare_files: usize::MAX,
             poll_cost: Duration::ZERO,
             max_drift_ppm: 200,
         }

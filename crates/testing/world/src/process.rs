@@ -188,6 +188,10 @@ impl Platform for Thread {
         self.process.kernel.conditions.borrow().cores
     }
 
+    fn has_spare_files(&self, count: usize) -> bool {
+        count <= self.process.kernel.conditions.borrow().spare_files
+    }
+
     fn busy_time(&self) -> Duration {
         self.group.busy_time.get()
     }

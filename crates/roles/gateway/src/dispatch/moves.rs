@@ -17,6 +17,11 @@ use crate::shard::Load;
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// Each move costs the controller a few commits, which concurrent moves share.
 const MOVES_AT_ONCE: usize = 16;
+/// A thread has connections of its own to each node, and needs a few more files for itself.
+const FILES_PER_NODE: usize = 4;
+const FILES_PER_THREAD: usize = 16;
+/// A process with very many files takes milliseconds to count them.
+const BETWEEN_COUNTS_OF_FILES: Duration = Duration::from_secs(10);
 
 pub async fn keep_balanced(dispatcher: Rc<Dispatcher>) {
     let host = &dispatcher.host;
@@ -30,7 +35,14 @@ pub async fn keep_balanced(dispatcher: Rc<Dispatcher>) {
             steps.extend(dispatcher.random_step());
         }
         if !steps.is_empty() {
-            join_all(steps.into_iter().map(|step| dispatcher.take(step))).await;
+            if dispatcher.has_files_for_threads(steps.len()) {
+                join_all(steps.into_iter().map(|step| dispatcher.take(step))).await;
+            } else {
+                tracing::warn!(
+                    "leaving volumes on their threads, since this gateway is near its limit on open files"
+                );
+                host.sleep(BETWEEN_COUNTS_OF_FILES).await;
+            }
             // What was measured while the volumes moved says little about the time after.
             dispatcher.measure().await;
         }
@@ -45,6 +57,12 @@ impl Dispatcher {
         let loads: BTreeMap<_, _> = join_all(ids.into_iter().map(measure)).await.into_iter().collect();
         self.shards.borrow_mut().iter_mut().for_each(|(id, handle)| handle.busy = loads[id].busy);
         loads
+    }
+
+    /// A volume would hang on a thread that cannot connect to its nodes.
+    fn has_files_for_threads(&self, threads: usize) -> bool {
+        let nodes: usize = self.cells.borrow().values().flat_map(|cell| &cell.nodes).map(|it| it.len()).sum();
+        self.host.has_spare_files(threads * (FILES_PER_THREAD + nodes * FILES_PER_NODE))
     }
 
     /// Lets the simulator reach moves that its loads would not call for.

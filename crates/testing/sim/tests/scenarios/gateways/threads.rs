@@ -52,6 +52,19 @@ fn threads_come_and_go_with_the_load_and_no_client_is_disconnected_or_kept_waiti
 }
 
 #[test]
+fn volumes_stay_on_their_thread_while_another_could_not_connect_to_the_nodes() {
+    let cluster = cluster_with(Threads::default());
+    let guests: Vec<_> = volumes(&cluster, 6, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
+    cluster.world.adjust(|conditions| (conditions.poll_cost, conditions.spare_files) = (MILLISECOND, 5));
+    load(&cluster, &guests, 5 * SECOND);
+    assert_eq!(shards(&cluster), 1);
+
+    cluster.world.adjust(|conditions| conditions.spare_files = 1000);
+    load(&cluster, &guests, 15 * SECOND);
+    assert!(shards(&cluster) > 1);
+}
+
+#[test]
 fn a_shared_volume_that_keeps_moving_serves_its_own_clients_and_another_gateways() {
     let cluster = cluster_with(Threads::between(1, 3).unwrap());
     let volume = &volumes(&cluster, 1, true)[0];
