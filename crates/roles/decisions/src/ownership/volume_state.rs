@@ -37,6 +37,8 @@ pub struct Volume {
     /// When it was last granted in this term.
     pub(super) granted_at: Option<Instant>,
     pub(super) looked_up_at: Option<Instant>,
+    /// When this leader last heard of a new path of an NVMe host.
+    pub path_added_at: Option<Instant>,
     /// When a deletion found it without clients and demanded a fence, unless it has been looked up since.
     pub(super) unused_since: Option<Instant>,
     /// When the NVMe host of a migration's target last had to connect again for its first write.

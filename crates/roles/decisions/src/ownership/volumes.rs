@@ -426,6 +426,7 @@ impl Volumes {
             usage: None,
             granted_at: None,
             looked_up_at: None,
+            path_added_at: None,
             unused_since: None,
             target_refused_at: None,
             refused_host: None,

@@ -188,6 +188,8 @@ codes! {
         SpareGatewayMissing = "spare_gateway_missing",
         /// The gateway at one end of a migration is not running, or has no lease, and the other end has a client.
         MigrationGatewayMissing = "migration_gateway_missing",
+        /// An NVMe host uses some of its attachment's gateways, and has no path to another.
+        PathMissing = "path_missing",
         /// Nothing answers at the address of a controller or a directory process.
         StandbyDown = "standby_down",
         /// A standby answers, but could not take over.

@@ -85,6 +85,7 @@ impl Sessions {
         }
         volumes.volume_mut(volume).unused_since = None;
         if let Some(attachment) = user.id.attachment.filter(|_| user.access == Access::NvmePath) {
+            volumes.volume_mut(volume).path_added_at = Some(cx.now);
             volumes.note_hosts(cx, volume, |it| it.without_waiting_guest(attachment));
         }
         user.name.truncate(user.name.floor_char_boundary(MAX_TEXT_BYTES));

@@ -1,14 +1,20 @@
-//! The gateways that guests are attached at, and that serve nobody.
+//! The gateways that guests are attached at, and that serve nobody or that their hosts have not connected.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use weir_wire::types::uses::Access;
+use weir_wire::types::writers::Attachment;
 use weir_wire::{Subject, Warning, warning};
 
 use super::warnings::{Names, list};
+use crate::ownership::Volume;
 use crate::state::ControllerState;
 
 /// Beyond this many, the rest share one warning.
 const MAX_NAMED_ALONE: usize = 8;
+/// A host connects its paths one after another.
+const PATHS_CONNECTED_WITHIN: Duration = Duration::from_secs(60);
 
 /// The volumes that are attached at each gateway.
 type VolumesAt<'a> = BTreeMap<&'a str, Vec<&'a str>>;
@@ -23,8 +29,8 @@ impl ControllerState {
         let is_missing = |name: &String| {
             !leased.contains(name) && (!self.cx.config.has_directory || had_clients.contains(name))
         };
-        let [mut waiting, mut exposed, mut migrating] = <[VolumesAt; 3]>::default();
-        for record in self.volumes.heads_by_name().map(|id| &self.volumes[id].record) {
+        let [mut waiting, mut exposed, mut migrating, mut unconnected] = <[VolumesAt; 4]>::default();
+        for volume @ Volume { record, .. } in self.volumes.heads_by_name().map(|id| &self.volumes[id]) {
             let attachments = &record.writers.attachments;
             // Until the target writes, nothing tells at which end of a migration the guest runs.
             let has_end_in_use = || {
@@ -32,6 +38,9 @@ impl ControllerState {
                 gateways.any(|name| leased.contains(name) && self.sessions.is_used_at(name, record.info.id))
             };
             for attachment in attachments.all() {
+                for gateway in self.lacking_paths(volume, attachment).filter(|name| !is_missing(name)) {
+                    unconnected.entry(gateway).or_default().push(&record.info.name);
+                }
                 for gateway in attachment.gateways().filter(|name| is_missing(name)) {
                     let has_another = attachment.gateways().any(|name| leased.contains(name));
                     let volumes = if has_another {
@@ -67,7 +76,32 @@ impl ControllerState {
                  runs at the target, `--complete-migration`."
             )
         });
-        [waiting, exposed, migrating].concat()
+        let unconnected = warn(unconnected, |gateways, volumes| {
+            warning!(
+                PathMissing,
+                "The NVMe hosts of {volumes} have no path to gateway {gateways}, so they depend on their other gateways. Linux \
+                 does not try again a path that has never worked. Connect it, or attach the disk again."
+            )
+        });
+        [waiting, exposed, migrating, unconnected].concat()
+    }
+
+    /// Returns the attachment's gateways at which its NVMe host has no path, if it has one at another.
+    fn lacking_paths<'a>(
+        &'a self,
+        volume: &Volume,
+        attachment: &'a Attachment,
+    ) -> impl Iterator<Item = &'a String> {
+        let paths = self.sessions.uses_of(volume.record.info.id).filter(|it| {
+            it.session.is_some()
+                && it.user.access == Access::NvmePath
+                && it.user.id.attachment == Some(attachment.id)
+        });
+        let connected = BTreeSet::from_iter(paths.map(|it| &it.gateway));
+        let is_settled = volume.path_added_at.is_none_or(|at| self.cx.now - at > PATHS_CONNECTED_WITHIN);
+        attachment
+            .gateways()
+            .filter(move |name| is_settled && !connected.is_empty() && !connected.contains(name))
     }
 }
 

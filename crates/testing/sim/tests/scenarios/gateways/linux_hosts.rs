@@ -718,7 +718,6 @@ fn no_path_is_given_up_while_the_nodes_are_down_for_everybody() {
 
 /// Linux tries again only a path that has once worked, and OpenStack goes on without one that it cannot connect.
 #[test]
-#[should_panic(expected = "status does not name the disk")]
 fn status_names_a_disk_whose_host_has_connected_only_one_of_its_paths() {
     let (cluster, _, uris) = attached(1, false);
     let _only_path = connect(&cluster, &uris[0], Options::default());
@@ -726,4 +725,8 @@ fn status_names_a_disk_whose_host_has_connected_only_one_of_its_paths() {
     let warnings = cluster.status().warnings;
     let is_named = warnings.iter().any(|it| it.is_about(weir_wire::Subject::Volume, "disk"));
     assert!(is_named, "status does not name the disk: {warnings:?}");
+
+    let _other_path = connect(&cluster, &uris[1], Options::default());
+    cluster.world.run_for(600 * SECOND);
+    assert!(cluster.status().warnings.iter().all(|it| !it.is_about(weir_wire::Subject::Volume, "disk")));
 }
