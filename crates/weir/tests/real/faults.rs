@@ -1,6 +1,7 @@
 //! Real processes are killed and frozen under load. It may cost time, but never a right answer.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use crate::support::{Cluster, Load, eventually, items, node, refuse, spec};
 
@@ -164,6 +165,38 @@ fn killing_every_process_at_once_loses_nothing_that_was_acknowledged() {
         cluster.ensure_running();
         load.await_progress();
     }
+    load.finish();
+    cluster.verify("g0", "resting");
+}
+
+/// The spindles are slower than the bound assumes, so status may have to state a later one, or none.
+#[test]
+fn no_bound_that_status_has_stated_runs_out_unnoticed() {
+    let cluster = start("");
+    let load = Load::start(&cluster, "--copies 3", "--timeout 120s");
+    ["n1", "n2"]
+        .iter()
+        .for_each(|name| drop(cluster.run(&format!("node throttle {name} --add-latency 100ms"))));
+    cluster.kill(&["n0"]);
+
+    let (clock, mut earliest_due, mut has_been_degraded) = (std::time::Instant::now(), None, false);
+    eventually("redundancy is whole", || {
+        let (asked, status, answered) = (clock.elapsed(), cluster.json("status"), clock.elapsed());
+        let bound = Duration::from_secs(status["redundancy_bound_seconds"].as_u64().unwrap());
+        let (is_degraded, is_withdrawn) =
+            (status["degraded_bytes"] != 0, !status["no_bound_reason"].is_null());
+        assert_eq!(is_withdrawn, bound.as_secs() == u64::from(u32::MAX), "{status}");
+        assert_eq!(is_degraded, !bound.is_zero(), "{status}");
+        if is_degraded && !is_withdrawn {
+            assert!(earliest_due.is_none_or(|due| asked <= due), "it was due at {earliest_due:?}: {status}");
+            earliest_due = Some(earliest_due.unwrap_or(Duration::MAX).min(answered + bound));
+        } else {
+            earliest_due = None;
+        }
+        has_been_degraded |= is_degraded;
+        has_been_degraded && !is_degraded
+    });
+    cluster.await_redundancy(&["n0"]);
     load.finish();
     cluster.verify("g0", "resting");
 }
