@@ -4,9 +4,8 @@
 
 **The cause.** An NVMe host counts for its volume, so the tenant's 128 MiB do not bind it. And `fill_for_transfers` starts the 15 s for a half-sent write anew with each unit that arrives, of whichever transfer. One trickle therefore keeps all of a queue's room.
 
-**It is open.** No fix has been tried. Each transfer should have one deadline, from when its data was asked for. A host could then still connect again and take the room anew, so the tenant's share must bind it too.
-The principal was not changed, since that would cap a cluster with one tenant, and [needs a design](capped-disks-stall-other-guests.md#the-principal-needs-a-design).
+**The fix.** The 15 s now run from when the queue's oldest transfer was asked for. A host can connect again and take the room anew, but [it leaves others a part](waiting-guests-stop-all-others.md).
 
-**The test.** `a_tenant_s_slow_nvme_writes_do_not_stop_a_neighbour` in `scenarios::gateways::shared_room` is expected to fail.
+**The cost.** While the gateway's memory is short, a host that takes over 15 s to send what it has been asked for is disconnected, even if it keeps sending. An NBD client has the same time for one write.
 
-Reads have since been given [some spare room](waiting-writes-held-up-others-reads.md), so that test now asks for a write too.
+**The test** is `a_tenant_s_slow_nvme_writes_do_not_stop_a_neighbour` in `scenarios::gateways::shared_room`.

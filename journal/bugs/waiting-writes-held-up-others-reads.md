@@ -12,6 +12,6 @@ At first a read also took it where only its own connection's line was waiting. U
 
 **The cost** is up to 64 MiB more in a gateway that is full.
 
-**What is left.** A connection is read in order, so a read still waits behind a write on its own connection that has found no room. [Others' writes](waiting-guests-stop-all-others.md) wait as before, and reads that wait can fill the spare room.
+**What is left.** A connection is read in order, so a read still waits behind a write on its own connection that has found no room. Reads that wait can fill the spare room.
 
 **The test** is `reads_go_on_while_writes_that_wait_have_filled_the_gateway`.

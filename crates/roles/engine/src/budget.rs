@@ -23,9 +23,9 @@ const MAX_BYTES_PER_CAPPED_CONNECTION: u64 = 2 << 20;
 const MAX_BYTES_PER_PRINCIPAL: u64 = 128 << 20;
 const MAX_BYTES: u64 = 256 << 20;
 /// Several principals must not shut out another either. So a principal with less than this in a cell may go on there,
-/// up to a second limit.
+/// with [a part of what is left](has_room_for_light_user) below a second limit.
 const LIGHT_USER_BYTES: u64 = 4 << 20;
-const MAX_BYTES_WITH_LIGHT_USERS: u64 = 512 << 20;
+const MAX_BYTES_WITH_LIGHT_USERS: u64 = 768 << 20;
 /// Requests for a cell that is down keep their room, so that limit does not hold for a cell with less than this.
 pub const ASSURED_BYTES_PER_CELL: u64 = 32 << 20;
 /// Writes that wait for room in the cell can fill those limits for seconds. So reads have this much beside them, for one
@@ -58,6 +58,13 @@ pub fn room_for(operation: Operation, bytes: u32) -> u64 {
         Operation::Trim | Operation::Open(_) => 0,
     };
     held_bytes.max(LEAST_REQUEST_BYTES)
+}
+
+/// Whether a light user that `holds` so much may take `bytes` more of what is `left`. Nobody knows which requests will keep their
+/// room for long, as for a cap, a dead node or a slow client. So each user gets the less the less is left, and even hundreds that
+/// wait leave some for the next.
+fn has_room_for_light_user(holds: u64, bytes: u64, left: u64) -> bool {
+    holds < left / 128 && bytes <= left / 8
 }
 
 /// What one connection has in flight.
@@ -154,10 +161,11 @@ impl SharedBudget {
         connection: &Budget,
         bytes: u64,
     ) -> bool {
+        let left = || MAX_BYTES_WITH_LIGHT_USERS.saturating_sub(self.bytes.load(SeqCst));
         connection.counted_bytes() + bytes <= ASSURED_BYTES
             || !self.is_short_for(principal)
             || cell.is_used_lightly()
-                && (self.bytes.load(SeqCst) < MAX_BYTES_WITH_LIGHT_USERS
+                && (has_room_for_light_user(cell.0[0].load(SeqCst), bytes, left())
                     || cell.0[1].load(SeqCst) < ASSURED_BYTES_PER_CELL)
     }
 
@@ -174,9 +182,10 @@ impl SharedBudget {
     /// Whether an owner, for which this counts all that is forwarded to it, has room for more of one `volume`'s.
     pub fn admits_forwarded(&self, volume: &SharedBudget, bytes: u64) -> bool {
         let (all, own) = (self.bytes.load(SeqCst), volume.bytes.load(SeqCst));
-        let most =
-            if own < LIGHT_USER_BYTES { MAX_FORWARDED_BYTES_WITH_LIGHT_USERS } else { MAX_FORWARDED_BYTES };
-        own + bytes <= ASSURED_BYTES || (own < MAX_FORWARDED_BYTES_PER_VOLUME && all < most)
+        let left = MAX_FORWARDED_BYTES_WITH_LIGHT_USERS.saturating_sub(all);
+        own + bytes <= ASSURED_BYTES
+            || own < MAX_FORWARDED_BYTES_PER_VOLUME && all < MAX_FORWARDED_BYTES
+            || has_room_for_light_user(own, bytes, left)
     }
 
     pub fn is_empty(&self) -> bool {

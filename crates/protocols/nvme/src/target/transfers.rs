@@ -21,8 +21,8 @@ impl<T> Transfers<T> {
         self.0.len()
     }
 
-    pub fn any(&self) -> Option<&T> {
-        self.0.iter().next().map(|(_, (.., kept))| kept)
+    pub fn kept(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().map(|(_, (.., kept))| kept)
     }
 
     /// Whether some command still lacks so much.

@@ -15,6 +15,7 @@ use futures::future::{Either, select};
 use weir_engine::blocks::cut_at_multiples;
 use weir_engine::budget::{LEAST_REQUEST_BYTES, room_for};
 use weir_engine::volume::{IoError, Reply, Request};
+use weir_host::Instant;
 use weir_nvme::target::{Action, Io, Transfers};
 use weir_nvme::{Command, Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, Work, command_of_capsule};
 use weir_wire::forward::{Operation, Payment};
@@ -84,7 +85,8 @@ struct Reader<'a> {
     intake: Intake<'a>,
     backlog: Backlog,
     /// The reader does not pause while there are any, since their room must be given back before the session can move.
-    transfers: Transfers<Reservation>,
+    /// Each comes with the time at which its data was asked for.
+    transfers: Transfers<(Reservation, Instant)>,
     /// The room for the first command of the backlog.
     reserved: Option<Reservation>,
     /// The room for the large capsule at the front of the inbox.
@@ -171,7 +173,7 @@ impl Reader<'_> {
                     (Io::of(pdu), self.reserved_for_capsule.take())
                 }
                 Kind::HostData => match self.transfers.add(pdu)? {
-                    Some((io, room)) => (io, Some(room)),
+                    Some((io, (room, _))) => (io, Some(room)),
                     None => continue,
                 },
                 Kind::HostTermination => return Err(Halt::Ended.into()),
@@ -290,7 +292,9 @@ impl Reader<'_> {
     fn start_unbatched(&mut self, io: Io, action: Action, size_bytes: u64, room: Reservation) {
         let (queue, id) = (self.queue.clone(), io.command.id());
         match action {
-            Action::Fetch(bytes) => self.transfers.open(io, bytes, room, &queue.replies),
+            Action::Fetch(bytes) => {
+                self.transfers.open(io, bytes, (room, queue.session.host().recently()), &queue.replies)
+            }
             Action::Complete(Status::OUT_OF_RANGE) => self.queue.session.host().spawn(async move {
                 queue.replies.complete(id, queue.association.status_past_end(size_bytes).await);
                 room.hold_until_sent(queue);
@@ -422,8 +426,10 @@ impl Reader<'_> {
     }
 
     async fn fill_for_transfers(&mut self, bytes: usize) -> Result<(), Halt> {
-        let room = self.transfers.any().expect("data has been asked for");
-        Ok(room.unless_stalled(self.intake.inbox.fill(bytes)).await.ok_or(Halt::Ended)??)
+        let oldest = self.transfers.kept().min_by_key(|(_, asked_at)| *asked_at);
+        let (room, asked_at) = oldest.expect("data has been asked for");
+        let spent = self.queue.session.host().recently() - *asked_at;
+        Ok(room.unless_stalled(spent, self.intake.inbox.fill(bytes)).await.ok_or(Halt::Ended)??)
     }
 }
 

@@ -86,9 +86,10 @@ impl Reservation {
                 return pending().await;
             }
             let is_free = || SpareRoom::is_free([principal, all], bytes);
-            while !(session.may_overtake(bytes) && is_free()) {
-                peer.budget.eased.until(|| session.may_overtake(bytes)).await;
-                all.eased.until(is_free).await;
+            let may_go = || session.may_overtake(bytes) && is_free();
+            while !may_go() {
+                peer.budget.eased.until(|| session.has_own_room(bytes)).await;
+                all.eased.until(|| may_go() || !session.has_own_room(bytes)).await;
             }
         };
         let (room, spare_room) = (pin!(peer.line_for_room.go_through(room)), pin!(spare_room));
@@ -110,7 +111,13 @@ impl Reservation {
         let peer = &session.peer;
         peer.budget.take(bytes);
         peer.admission.cell_budgets.take(bytes);
-        shared_budgets(peer).into_iter().for_each(|budget| budget.take(bytes));
+        let [principal, all] = shared_budgets(peer);
+        let was_short = all.is_short_for(principal);
+        [principal, all].into_iter().for_each(|budget| budget.take(bytes));
+        // Reads that wait in a line may leave it from now on.
+        if !was_short && all.is_short_for(principal) {
+            all.eased.raise();
+        }
         Self { session: session.clone(), bytes, spare: None }
     }
 
@@ -131,18 +138,23 @@ impl Reservation {
     pub fn hold_until_sent(self, queue: Rc<dyn Queue>) {
         if queue.unsent_bytes() > UNRESERVED_REPLY_BYTES {
             let sent = queue.flushed();
-            self.session.host().clone().spawn(async move { _ = self.unless_stalled(sent).await });
+            self.session
+                .host()
+                .clone()
+                .spawn(async move { _ = self.unless_stalled(Duration::ZERO, sent).await });
         }
     }
 
     /// Waits for what only the client can bring about. A paused VM may take as long as it likes, unless room is
-    /// short: then it is disconnected.
-    pub async fn unless_stalled<T>(&self, progress: impl Future<Output = T>) -> Option<T> {
+    /// short: then it is disconnected. It has `spent` some of its time already.
+    pub async fn unless_stalled<T>(&self, spent: Duration, progress: impl Future<Output = T>) -> Option<T> {
         let (peer, mut progress) = (&self.session.peer, pin!(progress));
+        let mut time = TIMEOUT_WHEN_SHORT.saturating_sub(spent);
         loop {
-            if let Ok(done) = self.session.host().timeout(TIMEOUT_WHEN_SHORT, &mut progress).await {
+            if let Ok(done) = self.session.host().timeout(time, &mut progress).await {
                 return Some(done);
             }
+            time = TIMEOUT_WHEN_SHORT;
             let [principal, all] = shared_budgets(peer);
             if all.is_short_for(principal) {
                 tracing::warn!(

@@ -157,7 +157,7 @@ impl Intake<'_> {
 
     /// Reads a large write into the room that has been reserved for it. After a pause, that is [resumed](Reservation::resume).
     pub async fn fill_reserved(&mut self, bytes: usize, room: Reservation) -> Result<Reservation, Halt> {
-        match room.unless_stalled(self.fill(bytes)).await.unwrap_or(Err(Halt::Ended)) {
+        match room.unless_stalled(Duration::ZERO, self.fill(bytes)).await.unwrap_or(Err(Halt::Ended)) {
             Ok(()) => Ok(room),
             Err(Halt::Paused) => {
                 room.pause();
