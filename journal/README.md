@@ -455,6 +455,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A migration could undo a write, or take a running guest's disk away](bugs/migration.md)
 - [Five ways in which a mirror stopped, swelled or fell behind](bugs/mirrors-at-their-limits.md)
 - [Status advised forcing a healthy guest's volume, and missed a stopped gateway](bugs/missing-gateways.md)
+- [Status did not name a disk that lacked a path](bugs/missing-path-went-unnoticed.md)
 - [Overwrites stopped while the machine with most nodes was away](bugs/most-nodes-on-one-machine.md)
 - [A move built on a damaged template, and deleted the sound original](bugs/move-built-on-lost-blocks.md)
 - [A move deleted a schedule's oldest snapshot early](bugs/move-made-schedules-due.md)
@@ -527,6 +528,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node whose journal was late overwrote pieces that only the journal knew](bugs/put-without-journal.md)
 - [Under a cap, one queue starved another](bugs/queue-starves-under-cap.md)
 - [What one seed in a thousand found](bugs/rare-seeds.md)
+- [A read in line was not woken when it could have left](bugs/read-in-line-was-not-woken.md)
 - [Without controllers, a reader stopped if its volume had no owner](bugs/reader-without-an-owner.md)
 - [Thousands of readers that left together deposed every leader](bugs/readers-depose-every-leader.md)
 - [Clones that were only read stopped all writes](bugs/reading-clones-stops-writes.md)

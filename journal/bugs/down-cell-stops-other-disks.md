@@ -6,10 +6,12 @@
 
 **The fix.** The plugin now also sends a Connect of its own, with a password that no attachment has. The gateway refuses that once the cell has answered, and logs nothing. Only then is the kernel asked. A gateway of 0.4.0 refuses it at once.
 
-**Other options.** The gateway could answer "busy" after a few seconds, which would help every platform. That was not built. A first `nvme connect` is not repeated, so a VM's start would fail during a change of leader that it now waits for. A cell whose lookups take longer than the limit would let no host in at all.
+**For other platforms,** a gateway now answers "busy" if no cell has named the attachment's volume within 12 s. That outlasts a change of leader, and the plugin's 10 s. A path that has once worked tries again by itself.
+Only that first question is timed, since a cell whose lookups are slow would otherwise let no host in at all.
 
-**What is left.** Under OpenStack and Proxmox the kernel still waits. So it does once for a cell that fails just after it has answered the plugin, or that answers lookups and cannot record a use.
+**What is left.** The kernel waits for those 12 s for each path. It waits for a minute if a cell fails just after its first answer, or answers and cannot record a use.
 
-**What it cost.** One more lookup for each path that is connected.
+**What it cost.** The plugin makes one more lookup for each path. A first `nvme connect` is not repeated, so a VM's start now fails in an outage of 12 to 60 s, which it used to wait out.
 
-**The tests.** `the_kernel_is_not_asked_to_connect_a_disk_whose_cell_is_down` in `real::csi::node`. `a_connect_is_answered_while_its_cell_is_down` in `real::nvme` is expected to fail.
+**The tests.** `the_kernel_is_not_asked_to_connect_a_disk_whose_cell_is_down` in `real::csi::node`, and `a_connect_is_answered_while_its_cell_is_down` in `real::nvme`. A scenario had demanded a wait of 30 s, which is the bug. It is now
+`a_host_that_connects_while_no_controller_answers_waits_out_a_failover_and_is_then_told_to_come_back`.

@@ -4,7 +4,9 @@
 
 **The cause.** An NVMe host has no identity when its volume is opened, so it counts for that volume, and each volume may have 1,024 connections.
 
-**It is open.** No fix has been tried. An attachment has only one host, so a small bound on its controllers would help. The whole fix counts them for the tenant.
-The principal was not changed, since that would cap a cluster with one tenant, and [needs a design](capped-disks-stall-other-guests.md#the-principal-needs-a-design).
+**The fix.** An attachment has one host, so it may have only 16 controllers at a gateway. A further one is told that the gateway is busy.
+And once a gateway has 12,288 connections, the clients of a tenant's volumes count together against its 1,024. To count them so always [would cap a cluster with one tenant](capped-disks-stall-other-guests.md#the-principal-needs-a-design).
 
-**The test.** `a_tenant_s_nvme_controllers_count_against_its_bound_on_connections` in `scenarios::gateways::shared_room` is expected to fail. It shows that a tenant passes 1,024, and does not go on to 16,384.
+**The cost.** One tenant's volumes get three quarters of a gateway's connections, and no longer all.
+
+**The tests** are `a_tenant_s_nvme_controllers_count_against_its_bound_on_connections` in `scenarios::gateways::shared_room`, which meets the first bound, and `a_tenant_s_volumes_take_most_connections_and_leave_some_for_another_tenant` in the gateway's `front::quota`.

@@ -32,6 +32,10 @@ impl<K: Ord + Clone, T: Default> ConnectionQuota<K, T> {
         Rc::new(Self { most, taken: Cell::new(0), principals: RefCell::default() })
     }
 
+    pub fn taken(&self) -> usize {
+        self.taken.get()
+    }
+
     pub fn take(
         self: &Rc<Self>,
         principal: K,

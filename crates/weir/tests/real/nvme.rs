@@ -127,7 +127,6 @@ fn a_growth_returns_only_once_a_silent_gateway_with_a_client_has_lost_its_lease(
 
 /// Linux connects no other disk until it has the answer.
 #[test]
-#[should_panic(expected = "the Connect has had no answer")]
 fn a_connect_is_answered_while_its_cell_is_down() {
     use weir_nvme::host::{Controller, HostError, Options};
     let cluster = Cluster::start(&spec("nvme = true", &[256; 4]));

@@ -12,7 +12,7 @@ use futures::future::select;
 use weir_commands::mirrors::STATE_PREFIX;
 use weir_commands::snapshots::parse_snapshot_name;
 use weir_core::{CellId, Identity, Role, SessionId};
-use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
+use weir_host::{Instant, QuotaExceeded};
 use weir_wire::control::{Arrival, LookedUp, Lookup, Standing};
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::uses::{Access, User};
@@ -21,7 +21,7 @@ use weir_wire::types::writers::{
 };
 
 use super::Front;
-use super::quota::{Principal, Quota};
+use super::quota::Permit;
 use crate::changes::Base;
 use crate::discovery::{Found, NotAttached, Question, SessionGuard, Turns, Use, take_turn};
 use crate::dispatch::Connecting;
@@ -46,7 +46,7 @@ pub struct Export {
     /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub is_background: bool,
-    pub quota: ConnectionPermit<Principal, Quota>,
+    pub quota: Permit,
     pub opened_at: Instant,
     pub standing: Option<Standing>,
     /// See [`super::opening`].
@@ -180,7 +180,7 @@ pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String
         Right::Tenant(tenant) => tenant,
         Right::Attachments(_) | Right::Snapshots | Right::Shipments(_) => return Ok(Vec::new()),
     };
-    let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
+    let quota = front.quotas.admit_tenant(tenant)?;
     let _turn = take_turn(Some(&quota.turns), Question::Listing).await;
     Ok(locator.names_of(tenant).await)
 }
@@ -202,11 +202,12 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     // With the tenant in it, asking for another tenant's volume does not count as a use of that volume.
     let lookup = Lookup { tenant: tenant.map(Into::into), ..Lookup::of(name) };
     let (found, quota) = if let Some(tenant) = tenant {
-        let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
+        let quota = front.quotas.admit_tenant(tenant)?;
         (find(front, lookup, anchor, Some(&quota.turns)).await?, quota)
     } else {
         let found = find(front, lookup, anchor, None).await?;
-        let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
+        let info = &found.0.volume.info;
+        let quota = front.quotas.admit_to(info.id, info.tenant.clone())?;
         (found, quota)
     };
     let (

@@ -59,8 +59,10 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         return;
     }
     let (front, Greeted { inbox, dialect, connect }) = (&*nvme.front, greeted);
-    let (Path { export, attachment, rank, has_standby, seen, is_anothers, hold }, (events, news)) =
-        (path, mpsc::unbounded());
+    let (
+        Path { export, attachment, rank, has_standby, seen, is_anothers, hold, permit: _permit },
+        (events, news),
+    ) = (path, mpsc::unbounded());
     let volume = export.info.clone();
     let secrets = export.attachment.as_ref().map(Secrets::of).unwrap_or_default();
     let is_unreported = export.guard.cell.uses.gate().is_none();

@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
+use std::time::Duration;
 
 use access::{Proof, Secrets};
 use controller::Controller;
@@ -29,8 +30,8 @@ use former_hosts::{FormerHosts, SHOWN_EMPTY_FOR};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use refusal::Refusal;
-use weir_host::Signal;
 use weir_host::net::{Listener, Stream};
+use weir_host::{ConnectionPermit, ConnectionQuota, Signal};
 use weir_nvme::Broken;
 use weir_nvme::target::{self, Connect, Greeted, PathState, Replies};
 use weir_tls::Doorway;
@@ -38,6 +39,7 @@ use weir_wire::types::nvme_hosts::Sighting;
 use weir_wire::types::writers::{Anchor, Attachment, AttachmentId};
 
 use super::exports::{self, Export, OpenError};
+use super::quota::MAX_CONNECTIONS;
 use super::{Front, opening};
 use crate::config::NvmeConfig;
 use crate::discovery::Turns;
@@ -46,11 +48,17 @@ use crate::discovery::Turns;
 /// has a range of its own, which is larger than the number of connections that a volume may have.
 const IDS_PER_GATEWAY: u16 = 4096;
 const _: () = assert!(Attachment::MAX_GATEWAYS * (IDS_PER_GATEWAY as usize) < 0xffef);
+/// An attachment has one host, which needs one controller here. Those that it has given up may linger for a while.
+const MAX_CONTROLLERS_PER_ATTACHMENT: usize = 16;
+/// Linux connects no other disk while a Connect waits, so it is told to come back if no cell has named the attachment's volume by
+/// then. It does not repeat its first Connect, so this outlasts a controller's failover.
+const NAMED_WITHIN: Duration = Duration::from_secs(12);
 
 pub struct Nvme {
     front: Rc<Front>,
     config: NvmeConfig,
     controllers: RefCell<BTreeMap<(AttachmentId, u16), Rc<Controller>>>,
+    controller_quota: Rc<ConnectionQuota<AttachmentId, ()>>,
     controller_ended: Signal,
     former_hosts: FormerHosts,
     is_leaving: Cell<bool>,
@@ -78,6 +86,7 @@ struct Path {
     is_anothers: LocalBoxFuture<'static, ()>,
     /// It keeps others from writing until the host's old commands have ended.
     hold: Option<opening::Hold>,
+    permit: ConnectionPermit<AttachmentId, ()>,
 }
 
 impl Nvme {
@@ -86,6 +95,7 @@ impl Nvme {
             front: front.clone(),
             config,
             controllers: Default::default(),
+            controller_quota: ConnectionQuota::new(MAX_CONNECTIONS),
             controller_ended: Signal::default(),
             former_hosts: FormerHosts::default(),
             is_leaving: false.into(),
@@ -156,12 +166,13 @@ impl Nvme {
         self.front.within_handshake(stream.origin(), replies.flush(&*stream)).await;
     }
 
-    /// Waits for as long as the attachment's cell is out of reach. Only an attachment that is known to have ended, or to be
-    /// another gateway's, is refused for good.
+    /// Only an attachment that is known to have ended, or to be another gateway's, is refused for good.
     async fn open(&self, connect: &Connect, proof: &Proof, seen: Sighting) -> Result<Path, Refusal> {
         let front = &*self.front;
         let attachment = AttachmentId::from_nqn(&connect.subsystem).ok_or(Refusal::NoSuchAttachment)?;
-        let volume = front.locator.name_at(Anchor::Attachment(attachment), None).await?;
+        let named =
+            front.host.timeout(NAMED_WITHIN, front.locator.name_at(Anchor::Attachment(attachment), None));
+        let volume = named.await.map_err(|_| Refusal::CellOutOfReach)??;
         let mut export = look_up(front, &volume, attachment).await?;
         // One that was made while NVMe was off is for NBD, where its client may need credentials too.
         let made = export.attachment.as_ref().filter(|made| made.serves_nvme());
@@ -172,6 +183,10 @@ impl Nvme {
             return Err(Refusal::WrongKey);
         }
         let is_anothers = binding::bind(&front.host, &export, attachment, &seen).await?.boxed_local();
+        let permit = self
+            .controller_quota
+            .take(attachment, MAX_CONTROLLERS_PER_ATTACHMENT)
+            .map_err(OpenError::from)?;
         export.nvme_host = Some(seen.name());
         // If that is refused, the host is not admitted, and learns why when it connects again.
         opening::record_use(&mut export, None).await;
@@ -188,7 +203,7 @@ impl Nvme {
             false => None,
         };
         opening::open_for_writes(front, &mut export).await;
-        Ok(Path { export, attachment, rank, has_standby, seen, is_anothers, hold })
+        Ok(Path { export, attachment, rank, has_standby, seen, is_anothers, hold, permit })
     }
 
     fn controller_for(

@@ -12,6 +12,8 @@ pub enum Refusal {
     NoSuchAttachment,
     #[error("the attachment may be in a new cell, and the directory does not answer")]
     CellsUnknown,
+    #[error("a cell that may have the attachment does not answer")]
+    CellOutOfReach,
     #[error("the attachment was not made for NVMe/TCP at this gateway")]
     NotServedHere,
     #[error("the host has not shown the attachment's key or password, or has shown another's")]
@@ -49,6 +51,7 @@ impl Refusal {
             | Self::NotOpened(OpenError::WrongRole(_) | OpenError::OtherHost) => Status::INVALID_HOST,
             // An unknown volume had the attachment a moment ago. The next try shows whether it was renamed or deleted.
             Self::CellsUnknown
+            | Self::CellOutOfReach
             | Self::Rival(_)
             | Self::NoController
             | Self::NotOpened(

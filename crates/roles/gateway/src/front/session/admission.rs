@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use weir_core::Identity;
 use weir_engine::budget::{CellBudgets, InboxRoom, SharedBudget};
+use weir_host::Instant;
 use weir_host::net::Stream;
-use weir_host::{ConnectionPermit, Instant};
 use weir_wire::forward::Payment;
 use weir_wire::types::writers::ConnectionId;
 
@@ -19,7 +19,7 @@ use crate::changes::Base;
 use crate::discovery::{Conduct, SessionGuard, Use};
 use crate::front::Front;
 use crate::front::exports::{self, Destination, Export};
-use crate::front::quota::{Principal, Quota};
+use crate::front::quota::Permit;
 use crate::route::Opened;
 
 const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ pub struct Admitted {
     ended: oneshot::Receiver<()>,
     uses: Vec<Use>,
     _tenure: Option<Rc<Tenure>>,
-    _held: Vec<(SessionGuard, ConnectionPermit<Principal, Quota>)>,
+    _held: Vec<(SessionGuard, Permit)>,
 }
 
 /// Admits the client that has opened `export` over `stream`, unless it goes or is evicted first. The first queue must be

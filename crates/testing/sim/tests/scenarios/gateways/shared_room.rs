@@ -86,7 +86,35 @@ fn reads_go_on_while_writes_that_wait_have_filled_the_gateway() {
     let reads = join_all((0..200).map(|_| neighbour.read(0, 128 << 10)));
     let answers = cluster.world.try_block_on(SECOND, reads).expect("the reads wait behind writes");
     assert!(answers.into_iter().all(|data| data.unwrap() == vec![1; 128 * KIB]));
-    assert!(!writes_within(&cluster, &neighbour, 128 * KIB, SECOND), "the gateway is not full");
+    let large = cluster.create_volume("large", DISK_BLOCKS, copies(3), false);
+    let large = plain_client(&cluster, 0, &large.name);
+    assert!(!writes_within(&cluster, &large, data.len(), 5 * SECOND), "the gateway is not full");
+}
+
+/// The read is of blocks that were never written, so it needs no node.
+#[test]
+fn a_read_that_waits_behind_another_queue_takes_spare_room_once_the_gateway_is_full() {
+    let cluster = cluster();
+    let volumes = volumes_of_one_tenant(&cluster, 9);
+    let path =
+        unchecked(&cluster, 0, &subsystem_of(&cluster, &volumes[0]), Options { queues: 2, ..patient() })
+            .unwrap();
+    let others = Vec::from_iter(volumes[1..].iter().map(|volume| plain_client(&cluster, 0, &volume.name)));
+    let data = Bytes::from(vec![7; DISK_BYTES as usize]);
+    cluster.wait("a write", path.write(0, data.slice(..4 * KIB))).unwrap();
+    cluster.wait("writes", join_all(others.iter().map(|it| it.write(0, data.slice(..4 * KIB)))));
+    (0..7).for_each(|node| cluster.process(Node(node)).pause());
+    let send = |mib: usize| {
+        let write = path.write(0, data.slice(..mib << 20));
+        cluster.world.run_for(50 * MILLISECOND);
+        write
+    };
+    let _more_than_its_share = [4, 8, 8, 8, 8, 8, 8, 8, 8].map(send);
+    let mut read = path.read(16 * MIB, 1 << 20).boxed_local();
+    assert!(cluster.world.try_block_on(100 * MILLISECOND, &mut read).is_none(), "the read is not in line");
+
+    let _filling = Vec::from_iter(others.iter().map(|client| client.write(0, data.clone())));
+    cluster.world.try_block_on(2 * SECOND, read).expect("the read has not been woken").unwrap();
 }
 
 /// Each queue begins with a write whose data is asked for. That data comes last, so the gateway must read all the others.
@@ -127,7 +155,6 @@ fn small_nvme_writes_in_front_of_data_that_has_been_asked_for_take_bounded_memor
 }
 
 #[test]
-#[should_panic(expected = "the neighbour waits for another tenant's caps")]
 fn large_reads_that_wait_for_their_caps_do_not_hold_up_a_neighbour() {
     let cluster = cluster();
     let neighbour = open_neighbour(&cluster);
@@ -148,7 +175,6 @@ fn large_reads_that_wait_for_their_caps_do_not_hold_up_a_neighbour() {
 }
 
 #[test]
-#[should_panic(expected = "the neighbour waits for nodes that it does not need")]
 fn guests_that_wait_for_dead_nodes_do_not_stop_one_whose_data_is_at_hand() {
     let cluster = cluster();
     let image = cluster.create_volume("image", DISK_BLOCKS, copies(2), false);
@@ -173,6 +199,20 @@ fn guests_that_wait_for_dead_nodes_do_not_stop_one_whose_data_is_at_hand() {
     );
 }
 
+/// They have asked for more than twice what the gateway holds.
+#[test]
+fn two_hundred_guests_that_wait_for_their_caps_leave_room_for_another() {
+    let cluster = cluster();
+    let neighbour = open_neighbour(&cluster);
+    let volumes = volumes_of_one_tenant(&cluster, 200);
+    volumes.iter().for_each(|volume| cap(&cluster, volume, 4 << 10));
+    let guests =
+        Vec::from_iter(volumes.iter().flat_map(|it| [(); 4].map(|()| plain_client(&cluster, 0, &it.name))));
+    let _waiting = Vec::from_iter(guests.iter().flat_map(|guest| [(); 3].map(|()| guest.read(0, 1 << 20))));
+    cluster.world.run_for(2 * SECOND);
+    assert!(writes_within(&cluster, &neighbour, MIB as usize, SECOND));
+}
+
 /// Connects a host, and holds up what it sends on its I/O queue.
 fn lagging_host(cluster: &Cluster, volume: &Rc<Volume>) -> (Controller, Rc<Lag>) {
     let (host, lags, nqn) = (cluster.world.host(), RefCell::new(Vec::new()), subsystem_of(cluster, volume));
@@ -190,7 +230,6 @@ fn lagging_host(cluster: &Cluster, volume: &Rc<Volume>) -> (Controller, Rc<Lag>)
 
 /// The data of a small write comes every 4 s, and that of the large one behind them not at all.
 #[test]
-#[should_panic(expected = "half-sent writes have kept their room for over 15 s")]
 fn a_tenant_s_slow_nvme_writes_do_not_stop_a_neighbour() {
     const SMALL_WRITES: usize = 6;
     let cluster = cluster();
@@ -215,10 +254,14 @@ fn a_tenant_s_slow_nvme_writes_do_not_stop_a_neighbour() {
         cluster.world.try_block_on(4 * SECOND, &mut requests).is_some()
     });
     assert!(is_served, "half-sent writes have kept their room for over 15 s");
+    for _ in 1..SMALL_WRITES {
+        let_one_go();
+        cluster.world.run_for(4 * SECOND);
+    }
+    assert!(hosts.iter().any(|(path, _)| path.is_closed()), "a trickle keeps the room of every write");
 }
 
 #[test]
-#[should_panic(expected = "one tenant has 1056 connections")]
 fn a_tenant_s_nvme_controllers_count_against_its_bound_on_connections() {
     let cluster = cluster();
     let mut paths = Vec::new();

@@ -280,13 +280,19 @@ fn only_an_attachment_that_was_made_for_nvme_at_this_gateway_is_served() {
 }
 
 #[test]
-fn a_host_that_connects_while_no_controller_answers_waits_and_is_not_refused() {
+fn a_host_that_connects_while_no_controller_answers_waits_out_a_failover_and_is_then_told_to_come_back() {
     let (cluster, _, uris) = attached(0, false);
     let controllers = Vec::from_iter((0..cluster.shape.controllers).map(Machine::Controller));
     controllers.iter().for_each(|&controller| cluster.process(controller).pause());
     let (host, address, nqn) = (cluster.world.host(), Gateway(0).nvme_address(), uris[0].nqn());
-    let mut connecting = Controller::connect(&host, &address, &nqn, patient()).boxed_local();
-    assert!(cluster.world.try_block_on(30 * SECOND, &mut connecting).is_none());
+    let connect = || Controller::connect(&host, &address, &nqn, patient()).boxed_local();
+    let mut connecting = connect();
+    assert!(cluster.world.try_block_on(11 * SECOND, &mut connecting).is_none());
+    let answer = cluster.world.try_block_on(4 * SECOND, connecting).expect("the Connect has had no answer");
+    assert!(matches!(answer, Err(HostError::Failed(status)) if status.may_be_retried()));
+
+    let mut connecting = connect();
+    assert!(cluster.world.try_block_on(5 * SECOND, &mut connecting).is_none());
     controllers.iter().for_each(|&controller| cluster.process(controller).resume());
     assert!(
         !matches!(cluster.wait("an answer", connecting), Err(HostError::Failed(status)) if !status.may_be_retried())
