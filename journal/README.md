@@ -242,6 +242,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One bad sector stopped a whole import](bugs/bad-sector-stopped-an-import.md)
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
 - [`target add` labelled a bare mount point, and backups went to the mover's own disk](bugs/bare-mount-point-was-labelled.md)
+- [A moment of errors left an import without checksums](bugs/blink-left-no-checksums.md)
 - [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
 - [A fast writer took the whole allowance for garbage, and nobody merged](bugs/boosted-share-stalls-a-neighbour.md)
 - [A Connect that broke off counted as its host's goodbye](bugs/broken-connect-was-a-goodbye.md)

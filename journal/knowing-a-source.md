@@ -30,7 +30,7 @@ None but the last was built, so the verdicts are reasoning.
 
 ## What can go unnoticed
 
-Once the survey has ended, no other bytes get in, but for a chance of 1 in 4 billion for each stretch that differs. A stretch that could not be read in the survey has no checksum, and is treated as if the survey had not reached it.
+Once the survey has ended, no other bytes get in, but for a chance of 1 in 4 billion for each stretch that differs. A stretch that could not be read in the survey, nor again at its end, has no checksum, and is treated as if the survey had not reached it.
 
 Until then, it takes a disk of the same size that agrees in every sample:
 

@@ -22,7 +22,7 @@ use weir_wire::{AdminError, refusal};
 use crate::mover::{Mover, Result};
 use crate::silence::{SILENT_AFTER, unless_silent};
 
-/// A request for an image that fails or finds nothing at once is made again for this long, since all of many must succeed.
+/// A read that fails or finds nothing at once is made again for this long, since all of many must succeed.
 const REPEATED_FOR: Duration = Duration::from_secs(2);
 const BETWEEN_REPEATS: Duration = Duration::from_millis(50);
 /// An export's replies share one stream, so a guest waits behind this many chunks.
@@ -170,7 +170,17 @@ impl<'a> Disk<'a> {
         match &self.way {
             _ if bytes == 0 => Ok(Bytes::new()),
             Way::Export(client) => {
-                answer(self.host, &self.url, Some(client), client.read(range.start, bytes as u32)).await
+                let deadline = self.host.now() + REPEATED_FOR;
+                loop {
+                    match answer(self.host, &self.url, Some(client), client.read(range.start, bytes as u32))
+                        .await
+                    {
+                        Err(Setback::Final(_)) if self.host.now() < deadline => {
+                            self.host.sleep(BETWEEN_REPEATS).await
+                        }
+                        outcome => return outcome,
+                    }
+                }
             }
             Way::Image(bucket, name) => {
                 let part = part_of(self.host, (&**bucket, name), &self.url, range).await?;

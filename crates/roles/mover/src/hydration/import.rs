@@ -221,7 +221,7 @@ impl<'a> Import<'a> {
         loop {
             let first = self.known.borrow().stretches.len() as u64;
             if first >= stretches {
-                return Ok(());
+                return self.survey_unread_again().await;
             }
             self.recognize().await?;
             let (tags, began, mut found) = (self.disk.tags_seen(), host.now(), Vec::new());
@@ -237,13 +237,34 @@ impl<'a> Import<'a> {
         }
     }
 
+    /// An error may have been a passing one, and would leave its stretch without a checksum for good.
+    async fn survey_unread_again(&self) -> Result<()> {
+        let stretches = self.known.borrow().stretches.len() as u64;
+        let unread = Vec::from_iter((0..stretches).filter(|&it| self.surveyed(it).is_none()));
+        if unread.is_empty() {
+            return Ok(());
+        }
+        self.recognize().await?;
+        let read = async |stretch: u64| {
+            Ok((stretch, self.read_stretches(stretch..stretch + 1, For::Background).await?))
+        };
+        let tags = self.disk.tags_seen();
+        let found: Vec<_> = stream::iter(unread).map(&read).buffered(CHUNKS_AT_ONCE).try_collect().await?;
+        self.check_samples().await?;
+        if *self.recognized_at.lock().await == Some(tags) && self.disk.tags_seen() == tags {
+            found.into_iter().try_for_each(|(stretch, found)| self.note_surveyed(stretch, found))?;
+        }
+        Ok(())
+    }
+
     fn note_surveyed(&self, first: u64, found: Vec<Result<Vec<Digest>>>) -> Result<()> {
         let mut known = self.known.borrow().clone();
         for (stretch, chunks) in (first..).zip(&found) {
             for (chunk, &digest) in self.chunks_of(stretch..stretch + 1).zip(chunks.iter().flatten()) {
                 self.expect_same(known.early_chunks.remove(&chunk).unwrap_or(digest), digest)?;
             }
-            known.stretches.push(chunks.as_deref().ok().map(digests::of_parts));
+            known.stretches.resize(known.stretches.len().max(stretch as usize + 1), None);
+            known.stretches[stretch as usize] = chunks.as_deref().ok().map(digests::of_parts);
         }
         self.known.replace(known);
         let whole = (first..).zip(found).filter_map(|(stretch, chunks)| Some((stretch, chunks.ok()?)));

@@ -106,6 +106,24 @@ fn a_bad_sector_in_a_sample_leaves_the_rest_of_the_image_readable() {
 }
 
 #[test]
+fn a_stretch_that_has_given_errors_for_a_few_seconds_still_gets_its_checksum() {
+    let site = with_slow_bucket();
+    let (cluster, bad) = (&site.cluster, 300 * MIB + 8192);
+    let image = large_with(&[(bad, 1)]);
+    put(&site, "disk.raw", &image);
+    cluster.bucket.show_versions(false);
+    cluster.bucket.set_faults(BucketFaults { bad_offsets: vec![bad], ..Default::default() });
+    let shipment = cluster.wait("a start", site.import(IMAGE, "new")).unwrap();
+    // It has then given up on that chunk, and is still in its first pass.
+    let first_requests = cluster.bucket.requests();
+    cluster.wait_until("most of the first pass", || cluster.bucket.requests() > first_requests + 850);
+    cluster.bucket.set_faults(BucketFaults::default());
+    cluster.wait_until("the copy", || super::look_at(&site, &shipment).done_bytes > 0);
+    put(&site, "disk.raw", &differing_at(&image, bad));
+    assert_eq!(end_of(&site, &shipment), Err(ErrorCode::WrongSource));
+}
+
+#[test]
 fn an_image_that_is_touched_all_the_time_gives_no_error() {
     let (site, source) = with_disk(1);
     let (host, image) = (site.client.host(), source.contents.borrow().image());
