@@ -133,7 +133,7 @@ struct Kind {
     /// Guests use volumes that are being restored or imported, while every process dies.
     #[arg(long, group = "twist")]
     hydration: bool,
-    /// Backups, restores and a mirror go on for forty days, with slow links, hung targets and full cells.
+    /// Backups, restores and a mirror go on for forty days, with slow links, hung targets, and full and added cells.
     #[arg(long, group = "twist")]
     forty_days: bool,
 }

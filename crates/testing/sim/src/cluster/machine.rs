@@ -120,11 +120,18 @@ impl Cluster {
         reason().unwrap_or_default()
     }
 
+    /// Restarts the directory with all the cells in its flags. A client that has been used before keeps to the first.
+    pub fn add_cells(&self) {
+        self.lists_one_cell.set(false);
+        self.shape.directories().for_each(|it| self.restart(it));
+    }
+
     fn launch_directory(&self, machine: Machine, process: &Process) {
         // The movers of another site may ask.
         let shown = |it: String| if self.shape.movers > 0 { self.world.shared_address(&it) } else { it };
         let addresses_of = |cell| self.shape.controller_addresses(cell).into_iter().map(shown).collect();
-        let cells = (0..self.shape.cells).map(addresses_of).collect();
+        let listed = if self.lists_one_cell.get() { 1 } else { self.shape.cells };
+        let cells = (0..listed).map(addresses_of).collect();
         let config =
             weir_directory::Config { listen: machine.address(), advertise: machine.address(), cells };
         let store = self.stores[self.shape.cells].connect(&process.host(), process.name());

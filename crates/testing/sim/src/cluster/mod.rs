@@ -49,6 +49,7 @@ pub struct Cluster {
     /// How many times each gateway has been started.
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
     checks_jobs: Cell<bool>,
+    lists_one_cell: Cell<bool>,
     pub(crate) awaits_upgrade: Cell<bool>,
     failure_domain: Cell<Option<FailureDomain>>,
     guises: RefCell<guises::Guises>,
@@ -109,6 +110,7 @@ impl Cluster {
             expected_exits: Rc::default(),
             gateway_runs: RefCell::default(),
             checks_jobs: shape.checks_jobs.into(),
+            lists_one_cell: shape.adds_cells_later.into(),
             awaits_upgrade: Cell::new(shape.first_version < ClusterVersion::OF_THIS_RELEASE),
             failure_domain: shape.failure_domain.into(),
             guises: RefCell::default(),

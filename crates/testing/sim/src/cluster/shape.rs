@@ -43,6 +43,8 @@ pub struct Shape {
     pub controllers: usize,
     /// How many cells there are. Failure domains are assigned to them in turn.
     pub cells: usize,
+    /// The directory lists only the first until [`Cluster::add_cells`](crate::Cluster::add_cells).
+    pub adds_cells_later: bool,
     pub max_extent_slots: u32,
     pub keep_deleted: Duration,
     pub rebuild_after: Duration,
@@ -92,6 +94,7 @@ impl Shape {
             read_cache_bytes: 0,
             controllers: 1,
             cells: 1,
+            adds_cells_later: false,
             max_extent_slots: 64,
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
@@ -144,6 +147,7 @@ impl Shape {
         let (least_bytes, skew) = (if tight { 2 * MIB } else { ROOMY_BYTES }, rng.one_of([0.0, 0.2, 0.5]));
         let mut capacity = || least_bytes * if rng.random_bool(skew) { rng.one_of([2, 3, 12]) } else { 1 };
         Self {
+            adds_cells_later: false,
             capacities: (0..nodes).map(|_| capacity()).collect(),
             nodes_per_machine,
             failure_domain: None,

@@ -1,4 +1,4 @@
-//! Forty days of backups, restores and a mirror, with a fault on some of them.
+//! Forty days of backups, restores and a mirror, with a fault on some of them. Every other seed adds a cell.
 //!
 //! No machine could simulate every tick of so long. So the processes work for a few minutes of each day, and are paused for the
 //! rest, while all their clocks go on.
@@ -36,14 +36,17 @@ enum Fault {
 
 /// Every shipment must end once its fault has, and say until then what it waits for. The mirror must then keep its RPO.
 pub fn run_for_forty_days(seed: u64) {
-    let shape = Shape { movers: 2, ..Shape::roomy(4) };
-    let sites = Pair::sites(seed, [Shape { movers: 1, ..shape.clone() }, shape]);
+    let (cells, east) = (2 - seed as usize % 2, Shape { movers: 1, ..Shape::roomy(4) });
+    let sites = Pair::sites(
+        seed,
+        [east, Shape { movers: 2, cells, adds_cells_later: true, ..Shape::roomy(4 * cells) }],
+    );
     let (vm, host) = (sites[EAST].create("vm", SECTIONS * 16 * MIB), sites[EAST].client.host().clone());
     for at in (0..SECTIONS).map(|nth| nth * 16 * MIB) {
         let data = vec![1; BYTES_PER_SECTION as usize].into();
         sites[EAST].cluster.wait("a write", vm.write(&host, at..at + BYTES_PER_SECTION, data, false));
     }
-    let pair = Pair::new(sites, vec![vm]);
+    let mut pair = Pair::new(sites, vec![vm]);
     let (west, mut rng) = (&pair.sites[WEST], host.rng());
     pair.wait("a target", west.client.add_target(Site::target())).expect("the bucket is empty");
     let disk = west.create_in(FIRST_CELL, "disk", 40 * MIB, false);
@@ -54,7 +57,15 @@ pub fn run_for_forty_days(seed: u64) {
     pair.wait("the first copy", pair.catch_up());
 
     let mut made = pair.wait("a backup", west.back_up(&disk));
+    let day_of_new_cell = rng.random_range(2..DAYS / 2);
     for day in 1..=DAYS {
+        if day == day_of_new_cell {
+            let Site { cluster, client } = &mut pair.sites[WEST];
+            cluster.add_cells();
+            cluster.world.run_for(20 * SECOND);
+            *client = weir_admin::Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
+        }
+        let west = &pair.sites[WEST];
         let shipped_bytes = || pair.wait("a report", pair.report(WEST)).volumes[0].shipped_bytes;
         let shipped_before = shipped_bytes();
         sleep_until(&pair, day * DAY);
@@ -80,7 +91,11 @@ pub fn run_for_forty_days(seed: u64) {
         );
     }
     assert!(pair.wait("a drill", pair.drill()) == pair.present_state(), "the standby stays behind");
-    assert_eq!(west.listed().len(), 4, "the schedule keeps three, beside the last that was made by hand");
+    assert_eq!(
+        pair.sites[WEST].listed().len(),
+        4,
+        "the schedule keeps three, beside the last that was made by hand"
+    );
 }
 
 fn sleep_until(pair: &Pair, time: Duration) {
