@@ -77,7 +77,7 @@ pub fn run_with_nvme_hosts(seed: u64) -> Report {
 }
 
 /// Runs a cluster with snapshots whose upgrade is finished under load, so that the faults meet the conversion of what it had
-/// written. Odd seeds have credentials.
+/// written. Odd seeds have credentials. Ten seeds begin at the oldest version, and the next ten at the last release's.
 pub fn run_with_upgrade(seed: u64) -> Report {
     let credentials = if seed % 2 == 1 { Credentials::Always } else { Credentials::Never };
     run_seed(seed, true, credentials, Some(Twist::Upgrade))
@@ -199,7 +199,11 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     }
     tracing::info!(?shape, ?faults, ?conditions);
 
-    let start = if is_upgraded { Cluster::with_old_data } else { Cluster::new };
+    let start = match is_upgraded {
+        true if seed % 20 >= 10 => Cluster::at_last_version,
+        true => Cluster::with_old_data,
+        false => Cluster::new,
+    };
     let cluster = start(rng.random(), shape);
     cluster.world.adjust(|current| *current = conditions);
     if has_tiny_blocks {

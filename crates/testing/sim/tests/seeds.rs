@@ -221,6 +221,14 @@ fn clusters_that_check_their_jobs_keep_every_promise() {
 }
 
 #[test]
+fn clusters_that_are_upgraded_from_the_last_release_keep_every_promise() {
+    for seed in drawn(10..20) {
+        let outcome = std::panic::catch_unwind(|| run_with_upgrade(seed));
+        assert!(outcome.is_ok(), "replay with: {} --upgraded", replay_command(seed));
+    }
+}
+
+#[test]
 fn clusters_that_convert_what_version_9_wrote_keep_every_promise() {
     for seed in drawn(0..10) {
         let outcome = std::panic::catch_unwind(|| run_with_upgrade(seed));
