@@ -19,8 +19,12 @@ The script that showed the bug judges the log while the controller is still dead
 An independent test of the operator's tools at 1809a7e9 filled the log's file system for a moment, and 14 of 43 changes were logged. The writer ignored the error, and took the line for written.
 It now tries again twice a second, so such a log is like one that has stalled, except that no role waits for it. The test is `a_change_is_logged_once_the_log_has_stopped_giving_errors`.
 
+## A long stall
+
+The file took only 4 MiB of lines, so a change that was made later in the same stall was lost, even if the process lived. Now changes for which the queue has no room wait only in the file, and the log gets them from there in parts of 1 MiB.
+The file grows while its file system has 256 MiB free, since a store may lie beside it. The tests are `the_next_run_gets_a_change_that_was_made_late_in_a_long_stall` and `a_log_that_catches_up_gets_just_the_changes_for_which_the_queue_had_no_room`.
+
 ## What is open
 
-The file takes only 4 MiB of lines, so a change that is made later in the same stall is lost with the process. The next run says only that it may lack some. `the_next_run_gets_a_change_that_was_made_late_in_a_long_stall` is expected to fail.
-The file's lines also appear only when the process runs again, and never if its machine is gone. That is why the first script still fails, and it has no test here.
-Both would end if each line were saved in the store with its change, and removed once a log has taken it. That has not been tried.
+The file's lines appear only when the process runs again, and never if its machine is gone. That is why the first script still fails, and it has no test here.
+It would end if each line were saved in the store with its change, and removed once a log has taken it. That has not been tried.

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use self::kept::{Kept, Left};
+use self::kept::{Kept, is_of_a_change};
 use crate::terminal::Output;
 
 const MAX_WAITING_BYTES: usize = 4 << 20;
@@ -70,23 +70,37 @@ pub fn start(output: Output) -> Result<()> {
 /// Has the lines of changes kept in a file while they wait, and logs those that the last run has left there.
 pub fn keep_changes_in(directory: &Path, role_name: &str) {
     let path = directory.join(format!("unlogged-changes-of-{role_name}"));
-    let (kept, Left { lines, may_lack_some }) = match Kept::open(&path) {
+    let kept = match Kept::open(&path) {
         Ok(opened) => opened,
         Err(error) => {
             return tracing::warn!(?path, %error, "changes cannot be kept while this log is not read");
         }
     };
-    if !lines.is_empty() {
+    if kept.has_backlog() {
         tracing::warn!(
-            may_lack_some,
+            may_lack_some = !kept.has_room(),
             "the last run's log was not read, so the changes that it may lack follow"
         );
     }
     let mut queue = QUEUE.lock().expect(UNPOISONED);
-    queue.waiting_bytes += lines.len();
-    queue.lines.push_back(lines);
     queue.kept = Some(kept);
-    QUEUED.notify_one();
+    queue.refill_if_empty();
+}
+
+impl Queue {
+    fn push(&mut self, lines: Vec<u8>) {
+        self.waiting_bytes += lines.len();
+        self.lines.push_back(lines);
+        QUEUED.notify_one();
+    }
+
+    /// A file that cannot be read is tried again after the next line.
+    fn refill_if_empty(&mut self) {
+        let kept = self.kept.as_mut().filter(|_| self.waiting_bytes == 0);
+        if let Some(part) = kept.and_then(|it| it.next_part().ok()).filter(|it| !it.is_empty()) {
+            self.push(part);
+        }
+    }
 }
 
 /// Waits for a while until all lines have been written, and returns whether they have.
@@ -107,14 +121,18 @@ struct Line;
 impl Write for Line {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut queue = QUEUE.lock().expect(UNPOISONED);
-        if queue.waiting_bytes > MAX_WAITING_BYTES {
-            queue.dropped_lines += 1;
-            queue.kept.iter_mut().for_each(|kept| kept.add_if_of_a_change(line));
+        let is_full = queue.waiting_bytes > MAX_WAITING_BYTES;
+        // Changes stay in their order, so none passes those that are only in the file.
+        let backlog = queue.kept.as_mut().filter(|it| (is_full || it.has_backlog()) && is_of_a_change(line));
+        if backlog.is_some_and(|it| it.add_to_backlog(line)) {
+            queue.refill_if_empty();
             return Ok(line.len());
         }
-        queue.lines.push_back(line.to_vec());
-        queue.waiting_bytes += line.len();
-        QUEUED.notify_one();
+        if is_full {
+            queue.dropped_lines += 1;
+            return Ok(line.len());
+        }
+        queue.push(line.to_vec());
         let now = Instant::now();
         queue.waited.take_if(|(since, _)| now - *since >= PERIOD);
         let (_, waited) = *queue.waited.get_or_insert((now, Duration::ZERO));
@@ -122,8 +140,8 @@ impl Write for Line {
             queue = wait_until_written(queue, PATIENCE - waited);
             queue.waited.iter_mut().for_each(|(_, waited)| *waited += now.elapsed());
         }
-        if queue.waiting_bytes > 0 {
-            queue.kept.iter_mut().for_each(|kept| kept.add_if_of_a_change(line));
+        if queue.waiting_bytes > 0 && is_of_a_change(line) {
+            queue.kept.iter_mut().for_each(|kept| kept.add_queued(line));
         }
         Ok(line.len())
     }
@@ -154,8 +172,8 @@ fn write_lines() {
         write_patiently(&line);
         let mut queue = QUEUE.lock().expect(UNPOISONED);
         queue.waiting_bytes -= line.len();
+        queue.refill_if_empty();
         if queue.waiting_bytes == 0 {
-            queue.kept.iter_mut().for_each(Kept::clear);
             EMPTIED.notify_all();
             let lines = std::mem::take(&mut queue.dropped_lines);
             drop(queue);
