@@ -50,6 +50,7 @@ weir_rpc::service! {
         514: CheckClone by Controller => Outcome<VolumeInfo>,
         515: CheckDeletion by Controller => Outcome<()>,
         594: WatchCell by Controller => Answer<bool>,
+        5211: NoteStoredElsewhere by Controller => Answer<()>,
         620: IdentifyCell by Controller => Outcome<CellIdentity>,
         680: CosignDirectory by Controller => Outcome<Option<MetadataVersion>>,
         678: ChangeTenant by Controller => Outcome<Marking>,
@@ -163,6 +164,17 @@ pub struct WatchCell {
     pub store: StoreId,
     /// Whether the directory could bring back any deleted volume now. Only such time counts towards a purge.
     pub can_undelete: bool,
+}
+
+/// Tells a cell what each tenant with a quota stores in the others, since no directory hears of a snapshot beforehand.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteStoredElsewhere {
+    pub gate: Gate<12>,
+    pub by_tenant: BTreeMap<String, crate::tenants::Stored>,
+}
+
+impl NoteStoredElsewhere {
+    pub const EVERY: Duration = Duration::from_secs(5);
 }
 
 /// Asks whoever answers at a cell's addresses which cell it is. This changes nothing there.

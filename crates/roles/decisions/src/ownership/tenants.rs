@@ -1,9 +1,12 @@
 //! Tenants' volumes and their quotas. A cell that has a directory only keeps a copy of the quotas, which the directory checks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use weir_commands::directory::NoteStoredElsewhere;
 use weir_commands::snapshots::volume_name_of;
 use weir_commands::tenants::{Allocation, Allocations, Quotas, SetQuota, Stored, TenantQuota};
+use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_host::Instant;
@@ -16,15 +19,20 @@ use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::records::Key;
 
+/// Snapshots go on without the directory, and a tenant may have deleted what it had elsewhere.
+const ELSEWHERE_BELIEVED_FOR: Duration = NoteStoredElsewhere::EVERY.saturating_mul(12);
+
 pub struct Tenants {
     quotas: Quotas,
+    /// What the directory has last said that they store in other cells, and when.
+    elsewhere: (BTreeMap<String, Stored>, Instant),
     has_directory: bool,
     pub(super) next_look_at_caps: Instant,
 }
 
 impl Tenants {
     pub fn new(quotas: Quotas, has_directory: bool) -> Self {
-        Self { quotas, has_directory, next_look_at_caps: Instant::default() }
+        Self { quotas, elsewhere: Default::default(), has_directory, next_look_at_caps: Instant::default() }
     }
 
     pub(super) fn default_caps_of(&self, volume: &VolumeInfo) -> Added<10, Caps> {
@@ -100,8 +108,37 @@ impl Tenants {
         })
     }
 
-    /// No directory hears of snapshots, so each cell checks what the tenants store in it.
-    pub fn check_quota_for_snapshots(&self, volumes: &Volumes, names: &[String]) -> Result<(), AdminError> {
+    pub fn note_stored_elsewhere(&mut self, now: Instant, call: NoteStoredElsewhere) {
+        self.elsewhere = (call.by_tenant, now);
+    }
+
+    /// `here` is what the tenant would store in this cell.
+    fn check_stored_in_all_cells(&self, now: Instant, tenant: &str, here: Stored) -> Result<(), AdminError> {
+        let (by_tenant, told_at) = &self.elsewhere;
+        let elsewhere = by_tenant.get(tenant).filter(|_| now - *told_at < ELSEWHERE_BELIEVED_FOR);
+        self.quotas[tenant].check_stored(tenant, here.plus(elsewhere.copied().unwrap_or_default()))
+    }
+
+    /// Returns the tenants that have something in this cell and would be refused a snapshot, each with the reason.
+    pub fn barred_from_snapshots<'a>(
+        &self,
+        now: Instant,
+        volumes: &'a Volumes,
+    ) -> Vec<(&'a str, AdminError)> {
+        let stored = if self.quotas.is_empty() { BTreeMap::new() } else { self.stored(volumes) };
+        let refusal = |(tenant, stored): (&'a str, Stored)| {
+            let with_one = stored.plus(Stored { bytes: 0, snapshots_and_deleted: 1 });
+            Some((tenant, self.check_stored_in_all_cells(now, tenant, with_one).err()?))
+        };
+        stored.into_iter().filter_map(refusal).collect()
+    }
+
+    pub fn check_quota_for_snapshots(
+        &self,
+        now: Instant,
+        volumes: &Volumes,
+        names: &[String],
+    ) -> Result<(), AdminError> {
         let owner = |name: &String| volumes.named(volume_name_of(name))?.record.info.tenant.as_deref();
         let mut wanted = BTreeMap::<&str, u64>::new();
         for tenant in names.iter().filter_map(owner).filter(|&tenant| self.quotas.contains_key(tenant)) {
@@ -109,8 +146,12 @@ impl Tenants {
         }
         let stored = if wanted.is_empty() { BTreeMap::new() } else { self.stored(volumes) };
         wanted.into_iter().try_for_each(|(tenant, snapshots_and_deleted)| {
-            let with_them = stored[tenant].plus(Stored { bytes: 0, snapshots_and_deleted });
-            self.quotas[tenant].check_stored(tenant, with_them)
+            let with_them = stored
+                .get(tenant)
+                .copied()
+                .unwrap_or_default()
+                .plus(Stored { bytes: 0, snapshots_and_deleted });
+            self.check_stored_in_all_cells(now, tenant, with_them)
         })
     }
 
@@ -136,6 +177,16 @@ impl Tenants {
             let Some(tenant) = info.tenant.as_deref().filter(|&it| self.quotas.contains_key(it)) else {
                 continue;
             };
+            // A volume that moves counts in one cell only.
+            let head = if info.is_snapshot {
+                volumes.named(volume_name_of(&info.name)).map(|it| &it.record)
+            } else {
+                Some(record)
+            };
+            let has_left = !record.is_listed && record.is_closed_for(ClosedFor::Leaving);
+            if has_left || head.is_some_and(|it| it.is_closed_for(ClosedFor::Arriving)) {
+                continue;
+            }
             let bytes = info.size_bytes.min(kept.raw_bytes / u64::from(info.policy.copies()));
             let snapshots_and_deleted = (info.is_snapshot || !record.is_listed).into();
             let sum = by_tenant.entry(tenant).or_default();

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use weir_commands::admin::{EvictClients, ExtentReport};
+use weir_commands::directory::NoteStoredElsewhere;
 use weir_commands::guarded::Revisions;
 use weir_commands::names::{DeletedVolume, UndeleteVolume};
 use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport, volume_name_of};
@@ -72,6 +73,10 @@ impl ControllerState {
 
     pub fn note_expiries(&mut self, report: ReportExpiries) {
         self.expiries.note_report(self.cx.now, report);
+    }
+
+    pub fn note_stored_elsewhere(&mut self, call: NoteStoredElsewhere) {
+        self.tenants.note_stored_elsewhere(self.cx.now, call);
     }
 
     pub fn expect_failover(&mut self, node: &str) {
@@ -343,7 +348,7 @@ impl ControllerState {
         revisions: Revisions,
         wanted_at: weir_host::Instant,
     ) -> Result<Creation, AdminError> {
-        let can_record = self.check_can_record(call.names.len());
+        let (can_record, now) = (self.check_can_record(call.names.len()), self.cx.now);
         let creation = self.versions.create_snapshots(
             &mut self.cx,
             &mut self.cell,
@@ -354,7 +359,7 @@ impl ControllerState {
                 if heads.iter().all(|&it| volumes[it].record.is_final()) {
                     return Ok(());
                 }
-                self.tenants.check_quota_for_snapshots(volumes, &call.names)?;
+                self.tenants.check_quota_for_snapshots(now, volumes, &call.names)?;
                 can_record.clone()?;
                 heads.iter().try_for_each(|&head| self.space.check_has_room_to_share(volumes, head))?;
                 let distinct = heads.iter().copied().collect();

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3, select};
+use futures::future::{join_all, join3, select};
 use futures::lock::Mutex;
 use weir_commands::directory::{CheckClone, Room};
 use weir_commands::seen::{Bearer, Seen, check_seen};
@@ -82,7 +82,8 @@ impl Leader {
                 .iter()
                 .map(|it| join3(it.serve(self), it.watch(self), it.look_for_successor(self))),
         );
-        select(pin!(self.leadership.deposed()), pin!(join(reconcilers, self.follow_moves()))).await;
+        let work = join3(reconcilers, self.follow_moves(), self.share_what_tenants_store());
+        select(pin!(self.leadership.deposed()), pin!(work)).await;
     }
 
     pub async fn read<T>(&self, query: impl FnOnce(&VolumeIndex) -> T) -> Answer<T> {

@@ -1,15 +1,19 @@
 //! Quotas, which hold for all cells together. Whatever gives a tenant more is therefore asked of the directory.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::lock::MutexGuard;
 use weir_commands::admin::DescribeVolume;
-use weir_commands::directory::Checked;
+use weir_commands::directory::{Checked, NoteStoredElsewhere};
 use weir_commands::guarded::{IfUnchanged, Revisions, VolumeChange};
-use weir_commands::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
+use weir_commands::tenants::{
+    Allocation, Allocations, ListAllocations, Quotas, SetQuota, SetTenant, Stored, TenantQuota,
+};
 use weir_commands::turns::Turn;
 use weir_commands::volumes::{GrowVolume, VolumeReport};
+use weir_core::compat::Gate;
 use weir_wire::types::{Answer, NotActive, Outcome, VolumeInfo};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -60,6 +64,28 @@ impl Leader {
                 .tenant(&call.tenant)
         }))
         .await
+    }
+
+    /// Keeps telling each cell what the tenants store in the others. A cell that is silent counts for nothing meanwhile, since
+    /// nobody could delete anything there.
+    pub(super) async fn share_what_tenants_store(&self) {
+        const EVERY: Duration = NoteStoredElsewhere::EVERY;
+        let is_needed = |index: &VolumeIndex| self.reconcilers.len() > 1 && !index.quotas().is_empty();
+        loop {
+            self.changed.until(|| self.look(is_needed)).await;
+            if let Some(gate) = self.cluster_version().and_then(|it| Gate::open(it).ok()) {
+                let ask = async |cell: &Reconciler| cell.call(&self.host, &ListAllocations, EVERY).await.ok();
+                let cells = join_all(self.reconcilers.iter().map(ask)).await;
+                let tell = async |(nth, cell): (usize, &Reconciler)| {
+                    let others = cells.iter().enumerate().filter(|&(other, _)| other != nth);
+                    let by_tenant = stored_in(others.filter_map(|(_, it)| it.as_ref()));
+                    cell.call(&self.host, &NoteStoredElsewhere { gate, by_tenant }, EVERY).await
+                };
+                let answering = self.reconcilers.iter().enumerate().filter(|&(nth, _)| cells[nth].is_some());
+                join_all(answering.map(tell)).await;
+            }
+            self.host.sleep(EVERY).await;
+        }
     }
 
     /// Checks that a tenant may have `more`. If it has a quota, that takes an answer from every cell.
@@ -175,4 +201,13 @@ impl Leader {
             Err(refusal) => Ok(Err(refusal)),
         }
     }
+}
+
+fn stored_in<'a>(cells: impl Iterator<Item = &'a Allocations>) -> BTreeMap<String, Stored> {
+    let mut by_tenant = BTreeMap::<String, Stored>::new();
+    for (tenant, &stored) in cells.flatten().filter_map(|(tenant, it)| Some((tenant, it.stored.get()?))) {
+        let sum = by_tenant.entry(tenant.clone()).or_default();
+        *sum = sum.plus(stored);
+    }
+    by_tenant
 }

@@ -146,6 +146,8 @@ codes! {
         DeletedVolumesHoldSpace = "deleted_volumes_hold_space",
         /// A cell is close to its limit of snapshots.
         ManySnapshots = "many_snapshots",
+        /// A tenant keeps so much with its snapshots and deleted volumes that it gets no new snapshot.
+        TenantKeepsTooMuch = "tenant_keeps_too_much",
         /// A scheduled snapshot is over five minutes late. The message says why.
         ScheduleOverdue = "schedule_overdue",
         /// A volume's newest scheduled backup is older than one and a half intervals.

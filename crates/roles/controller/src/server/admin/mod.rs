@@ -356,6 +356,9 @@ pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
         CellCall::WatchCell(call, to) => dispatcher.answer_as(Output::Route, to, |leader| {
             std::future::ready(leader.decide(|state| state.answer_watch(call)))
         }),
+        CellCall::NoteStoredElsewhere(call, to) => {
+            query_as(Output::Route, dispatcher, to, |state| state.note_stored_elsewhere(call))
+        }
         CellCall::IdentifyCell(call, to) => {
             query_as(Output::Route, dispatcher, to, |state| state.identify_as(call.cell))
         }

@@ -67,6 +67,7 @@ impl ControllerState {
                 "This cell has {snapshots} snapshots, and takes no more than {MAX_SNAPSHOTS}. Delete some."
             ));
         }
+        warnings.extend(self.barred_tenants_warning());
         warnings.extend(self.overdue_schedules_warning());
         warnings.extend(self.backup_warnings());
         warnings.extend(self.mirror_warnings());
@@ -87,6 +88,16 @@ impl ControllerState {
         warnings.extend(self.striping_warning());
         warnings.extend(self.go_on_warning(&warnings));
         warnings
+    }
+
+    fn barred_tenants_warning(&self) -> Option<Warning> {
+        let barred = self.tenants.barred_from_snapshots(self.cx.now, &self.volumes);
+        let (why, names) = (&barred.first()?.1, list(barred.iter().map(|&(tenant, _)| tenant)));
+        let warning = warning!(
+            TenantKeepsTooMuch,
+            "The snapshots and backups of {names} are refused, since {why}. `weir tenant quota` can allow more."
+        );
+        Some(warning.naming(Subject::Tenant, names.iter()))
     }
 
     fn warn_of_data(&self, warnings: &mut Vec<Warning>) {

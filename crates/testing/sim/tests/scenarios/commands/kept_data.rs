@@ -67,7 +67,6 @@ fn a_tenant_cannot_fill_the_cell_with_snapshots_of_new_data() {
 }
 
 #[test]
-#[should_panic(expected = "the tenant keeps more than twice its quota")]
 fn a_tenant_s_snapshots_in_all_cells_count_together() {
     let desk = Desk::new(2);
     let Desk { cluster, client } = &desk;
@@ -94,7 +93,6 @@ fn a_tenant_s_snapshots_in_all_cells_count_together() {
 }
 
 #[test]
-#[should_panic(expected = "status does not name the tenant")]
 fn status_names_a_tenant_that_keeps_too_much_to_get_a_snapshot() {
     let Desk { cluster, client } = &with_quota(1);
     let volume = cluster.create_volume("disk", BLOCKS, copies(3), false);
