@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! ca-cert.pem, ca-key.pem
-//! ca-crl.pem          the list of what is in revoked/, for every holder of credentials
+//! ca-crl.pem          the list of what is in revoked/ and in any list that has been put here, for every holder of credentials
 //! issued/SERIAL.pem   each certificate that has been issued, so that it can be revoked once its holder has lost it
 //! revoked/SERIAL.pem
 //! last-leak           the instant whose secret seals the nodes' copy of the metadata
@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use weir_core::{Identity, Role};
 use weir_host::tls::Credentials;
-use weir_tls::{Authority, Issued, Leak};
+use weir_tls::{Authority, Issued, Leak, Revocations};
 
 use crate::credentials::{self, AUTHORITY_CERTIFICATE, REVOCATIONS, read};
 use crate::files;
@@ -74,7 +74,9 @@ impl AuthorityDirectory {
             certificates.iter().try_for_each(|certificate| store(&folder, certificate))?;
         }
         let mut authority = Authority::create(lifetime)?;
-        authority.inherit_secrets(&self.authority)?;
+        let list = authority.list_beyond(&self.last_list()?, &revoked)?;
+        files::replace(&directory.join(REVOCATIONS), list.as_bytes())?;
+        authority.inherit_secrets(&self.authority, &revoked)?;
         Self::save_new(directory, &authority, self.leak_in(LAST_LEAK)?)?;
         let successor = Self::open(directory)?;
         files::replace(&self.directory.join(SUCCESSOR), successor.directory.as_os_str().as_encoded_bytes())?;
@@ -117,9 +119,9 @@ impl AuthorityDirectory {
         self.check_is_in_office()?;
         let mut credentials = self.authority.issue(to, hosts, lifetime)?;
         let revoked = self.stored_in(REVOKED)?;
-        credentials.revocations = Some(self.authority.revocation_list(&revoked)?);
+        credentials.revocations = Some(self.authority.list_beyond(&self.last_list()?, &revoked)?);
         if to.role() == Role::Controller {
-            self.authority.add_metadata_secrets(&mut credentials, self.leak_in(LAST_LEAK)?)?;
+            self.authority.add_metadata_secrets(&mut credentials, &revoked, self.leak_in(LAST_LEAK)?)?;
             if let Some(leak) = self.leak_in(LAST_ROOT_LEAK)? {
                 self.authority.add_root_secret(&mut credentials, leak)?;
             }
@@ -157,8 +159,21 @@ impl AuthorityDirectory {
         }
         certificates.iter().try_for_each(|certificate| self.store_in(REVOKED, certificate))?;
         let path = self.directory.join(REVOCATIONS);
-        files::replace(&path, self.authority.revocation_list(&self.stored_in(REVOKED)?)?.as_bytes())?;
+        let list = self.authority.list_beyond(&self.last_list()?, &self.stored_in(REVOKED)?)?;
+        files::replace(&path, list.as_bytes())?;
         Ok(path)
+    }
+
+    /// A copy of the authority learns whom that has revoked since from the list that is in force, which an operator puts here.
+    fn last_list(&self) -> Result<Vec<Revocations>> {
+        let path = self.directory.join(REVOCATIONS);
+        if !path.try_exists()? {
+            return Ok(Vec::new());
+        }
+        let list = Revocations::parse(&read(&self.directory, REVOCATIONS)?, &self.authority.certificate);
+        let unusable =
+            || format!("cannot use {}: put the list that is in force in its place", path.display());
+        Ok(vec![list.with_context(unusable)?])
     }
 
     fn leak_in(&self, file: &str) -> Result<Option<Leak>> {

@@ -1,5 +1,6 @@
 //! A cluster's certificate authority. Keys are ECDSA P-256, which QEMU, libnbd and etcd all take.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -12,9 +13,9 @@ use time::OffsetDateTime;
 use weir_core::{Identity, Role};
 use weir_host::tls::{Credentials, DOMAIN};
 
-use crate::CredentialsError;
 use crate::certificate::{self, Issued};
 use crate::endpoint::Endpoint;
+use crate::{CredentialsError, Revocations};
 
 /// A certificate is backdated by this much, so that it is valid at once even on a machine whose clock is behind.
 const BACKDATED: Duration = Duration::from_secs(24 * 3600);
@@ -94,9 +95,16 @@ impl Authority {
 
     /// Signs a revocation list. `revoked` must hold every certificate that has ever been revoked.
     pub fn revocation_list(&self, revoked: &[Issued]) -> Result<String, AuthorityError> {
+        self.list_beyond(&[], revoked)
+    }
+
+    /// Signs a list of all that the `earlier` ones name, and of the certificates that are `revoked`.
+    pub fn list_beyond(&self, earlier: &[Revocations], revoked: &[Issued]) -> Result<String, AuthorityError> {
+        let named = earlier.iter().flat_map(Revocations::serials);
+        let serials = BTreeSet::from_iter(named.chain(revoked.iter().map(|issued| &issued.serial)));
         let since = OffsetDateTime::now_utc() - BACKDATED;
-        let entry = |issued: &Issued| RevokedCertParams {
-            serial_number: SerialNumber::from_slice(&issued.serial),
+        let entry = |serial: &&Vec<u8>| RevokedCertParams {
+            serial_number: SerialNumber::from_slice(serial),
             revocation_time: since,
             reason_code: None,
             invalidity_date: None,
@@ -104,9 +112,9 @@ impl Authority {
         let list = CertificateRevocationListParams {
             this_update: since,
             next_update: since + LIST_LIFETIME,
-            crl_number: (revoked.len() as u64 + 1).into(),
+            crl_number: (serials.len() as u64 + 1).into(),
             issuing_distribution_point: None,
-            revoked_certs: revoked.iter().map(entry).collect(),
+            revoked_certs: serials.iter().map(entry).collect(),
             key_identifier_method: KeyIdMethod::Sha256,
         };
         Ok(list.signed_by(&self.issuer()?)?.pem()?)

@@ -61,6 +61,10 @@ impl Revocations {
         !self.signed_by(authorities).is_empty()
     }
 
+    pub(crate) fn serials(&self) -> &BTreeSet<Vec<u8>> {
+        &self.serials
+    }
+
     /// Whether these lists name all that the `other` ones do.
     pub fn cover(&self, other: &Self) -> bool {
         self.serials.is_superset(&other.serials)

@@ -21,13 +21,15 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use weir_core::Role;
 use weir_host::tls::host_name;
-use weir_tls::Revocations;
+use weir_tls::{Authority, Revocations};
 
 use crate::credentials::{self, AUTHORITY_CERTIFICATE, CERTIFICATE, KEY, REVOCATIONS};
 use crate::files;
 use crate::terminal::Output;
 
 const COPY: &str = "kept-crl.der";
+/// etcd checks no signature of a list, so one that joins two is signed with a key that is made for it and then dropped.
+const SIGNER_LIFETIME: Duration = Duration::from_secs(3600);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -136,16 +138,18 @@ impl List {
             |der: &[u8]| Revocations::parse(&pem::encode(&pem::Pem::new(offered.tag(), der)), &authorities);
         let new = parse(offered.contents())?;
         ensure!(new.is_from(&authorities), "{REVOCATIONS} is from no authority in {AUTHORITY_CERTIFICATE}");
-        let mut revokes_more = true;
+        let (mut revokes_more, mut copy) = (true, offered.contents().to_vec());
         if let Some(kept) = kept {
             let old = parse(&kept).with_context(|| format!("cannot use {}", self.copy().display()))?;
-            ensure!(
-                !old.is_from(&authorities) || new.cover(&old),
-                "{REVOCATIONS} lacks a revoked certificate"
-            );
             revokes_more = !old.cover(&new);
+            if !new.cover(&old) {
+                ensure!(revokes_more, "{REVOCATIONS} lacks a revoked certificate");
+                // A copy of the authority does not know whom that has revoked since.
+                let joined = Authority::create(SIGNER_LIFETIME)?.list_beyond(&[old, new], &[])?;
+                copy = pem::parse(joined)?.into_contents();
+            }
         }
-        files::replace(&self.copy(), offered.contents())?;
+        files::replace(&self.copy(), &copy)?;
         tracing::info!("took a new revocation list");
         Ok(revokes_more)
     }

@@ -215,6 +215,29 @@ fn an_older_list_lets_no_revoked_key_back_into_etcd() {
 }
 
 #[test]
+fn a_copy_of_the_authority_shuts_a_key_out_of_etcd_although_it_knows_of_no_earlier_revocation() {
+    let cluster = secured("metadata = \"etcd\"");
+    let [ada, eve, ida] = ["ada", "eve", "ida"].map(|name| cluster.issue("operator", name));
+    let home = cluster.path("cluster/tls");
+    succeed(Command::new("cp").arg("-r").arg(home.join("ca")).arg(home.join("copy")));
+    succeed(&mut revoke(&cluster, "operator eve --yes"));
+    hand_list_to(&cluster, "e0");
+    let revoke_by_copy =
+        || succeed(cluster.command("ca revoke operator ida --yes --ca").arg(home.join("copy")));
+    revoke_by_copy();
+    fs::copy(home.join("copy/ca-crl.pem"), home.join("e0/ca-crl.pem")).unwrap();
+    eventually("etcd refuses her", || !etcd_lets_in(&cluster, Some(&ida)));
+    cluster.run("restart e0");
+    assert_eq!([&ada, &eve, &ida].map(|key| etcd_lets_in(&cluster, Some(key))), [true, false, false]);
+
+    // Once the copy has the list that was in force, its own is whole for a process that has seen no other.
+    fs::copy(home.join("ca/ca-crl.pem"), home.join("copy/ca-crl.pem")).unwrap();
+    revoke_by_copy();
+    offer_to_gateway(&cluster, &list_of(&cluster, "copy"));
+    assert_eq!([&ada, &eve, &ida].map(|key| opens(&cluster, key, "red")), [true, false, false]);
+}
+
+#[test]
 fn a_revoked_operator_loses_the_connection_that_it_has_to_etcd() {
     let cluster = secured("metadata = \"etcd\"");
     let mut client = Command::new("openssl");
