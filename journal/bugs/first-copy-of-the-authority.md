@@ -23,7 +23,7 @@ Cells that have revoked keys already are sealed under a numbered secret. So cred
 | Seal under the instant of each controller's issue | It needs no file in the authority. But controllers would differ, and an older bundle could no longer recover the cell alone |
 | **Seal under the instant of the last revocation** | Chosen |
 
-**The cost.** A controller's key file grows by about 17 KB for each authority that the cell has had, and a label by up to 10 bytes, which 0.4.0 ignores. A controller of 0.4.0 does not see the new secret in its credentials, so the changelog has controllers upgraded before `weir ca` is.
+**The cost.** A controller's key file grows by about 17 KB for each authority that the cell has had, and a label by up to 10 bytes, which 0.4.0 ignores. A controller of 0.4.0 does not see the new secret in its credentials, which was [mended later](going-back-after-a-revocation.md).
 
 **What is left.** A cell that 0.4.0 has taken through over 255 revocations needs credentials from the up-to-date authority, until its next revocation. So does a copy that was written under three secrets, which takes two revocations within the seconds that rewriting it lasts. The clock of the machine that issues must be past the last revocation.
 

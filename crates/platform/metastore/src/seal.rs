@@ -29,6 +29,9 @@ pub trait Seal {
     /// Says that every recorder's copy is of this edition, so that earlier secrets can be retired.
     fn note_resealed(&self, _edition: u64) {}
 
+    /// Says which version the store has, since the last release must be able to open the copies until that is raised.
+    fn note_cell_version(&self, _: weir_core::compat::ClusterVersion) {}
+
     /// Has copies without a seal believed soon, until all are sealed.
     fn admit_unsealed(&self) {}
 

@@ -4,6 +4,8 @@
 //! last leak. A controller's credentials yield those of all instants before they were issued. So those that have leaked lack the
 //! next secret, and any that are issued later open every copy, even if they come from a copy of the authority that knows of no leak.
 //!
+//! Release 0.4.0 knows only numbered secrets, of which each leak takes the next. Those seal until the upgrade from it is finished.
+//!
 //! They travel as further sections of a controller's key file. A successor inherits all of its predecessors' in its own key file,
 //! and passes them on. So the newest authority suffices for every copy and every backup.
 
@@ -12,6 +14,7 @@ use std::time::SystemTime;
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::KeyPair;
 use weir_core::Role;
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::tls::Credentials;
 
 use crate::dated_secrets::{Subtree, derive};
@@ -30,7 +33,7 @@ const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 const RANKED_BYTES: usize = 8 + 32;
 /// The low bits of a numbered secret's rank are its number, and the others say when the authority was made.
 const NUMBER_BITS: u32 = 24;
-/// Until release 0.5.0 each leak took the next numbered secret, and a copy of the authority cannot tell how many there were.
+/// A copy of the authority cannot tell how many leaks have taken a numbered secret.
 const MOST_NUMBERED_LEAKS: u64 = 255;
 /// A dated secret's rank is its instant with this bit. The copies that it seals name it by that.
 const DATED_RANK: u64 = 1 << 63;
@@ -68,10 +71,11 @@ impl Authority {
     pub fn add_metadata_secrets(
         &self,
         to: &mut Credentials,
+        revoked: &[Issued],
         last_leak: Option<Leak>,
     ) -> Result<(), AuthorityError> {
         let tree = self.tree()?;
-        to.key += &self.secrets_with(tree.before(microseconds_now()))?;
+        to.key += &self.secrets_with(revoked, tree.before(microseconds_now()))?;
         let dated = last_leak.and_then(|Leak(at)| Some(ranked(at | DATED_RANK, tree.secret_at(at)?)));
         to.key.extend(dated.map(|it| section(DATED, it)));
         Ok(())
@@ -86,13 +90,21 @@ impl Authority {
     }
 
     /// The `predecessor` must issue nothing more.
-    pub fn inherit_secrets(&mut self, predecessor: &Authority) -> Result<(), AuthorityError> {
-        self.key += &predecessor.secrets_with([predecessor.tree()?])?;
+    pub fn inherit_secrets(
+        &mut self,
+        predecessor: &Authority,
+        revoked: &[Issued],
+    ) -> Result<(), AuthorityError> {
+        self.key += &predecessor.secrets_with(revoked, [predecessor.tree()?])?;
         Ok(())
     }
 
     /// Its own come before those that it has inherited.
-    fn secrets_with(&self, past: impl IntoIterator<Item = Subtree>) -> Result<String, AuthorityError> {
+    fn secrets_with(
+        &self,
+        revoked: &[Issued],
+        past: impl IntoIterator<Item = Subtree>,
+    ) -> Result<String, AuthorityError> {
         let key = KeyPair::from_pem(&self.key)?;
         let made =
             Validity::of(&certificate::decode(&self.certificate)?).ok_or(CredentialsError::Malformed)?.from;
@@ -100,7 +112,8 @@ impl Authority {
             let rank = ((made.max(1) as u64) << NUMBER_BITS) + nth;
             ranked(rank, derive(key.serialized_der(), &[NUMBERED.as_bytes(), &rank.to_be_bytes()].concat()))
         };
-        let mut text = section(NUMBERED, numbered(0));
+        let leaks = revoked.iter().filter(|issued| issued.could_read_store()).count() as u64;
+        let mut text = String::from_iter((0..=leaks).map(|nth| section(NUMBERED, numbered(nth))));
         text += &section(FORMER, (1..=MOST_NUMBERED_LEAKS).flat_map(numbered).collect());
         text.extend(past.into_iter().map(|it| section(PAST, it.to_bytes())));
         for tag in [NUMBERED, FORMER, PAST] {
@@ -122,9 +135,9 @@ impl Issued {
 
 /// Returns the secrets that a controller brings to its cell, each with its rank.
 /// Credentials from before version 10 have none, so their own key stands in, below all others.
-pub fn metadata_secrets(credentials: &Credentials) -> Vec<(u64, Vec<u8>)> {
-    let issued =
-        Vec::from_iter([NUMBERED, DATED].into_iter().flat_map(|tag| secrets_in(&credentials.key, tag)));
+pub fn metadata_secrets(credentials: &Credentials, cell: ClusterVersion) -> Vec<(u64, Vec<u8>)> {
+    let tags = [NUMBERED].into_iter().chain(Gate::<12>::open(cell).map(|_| DATED));
+    let issued = Vec::from_iter(tags.flat_map(|tag| secrets_in(&credentials.key, tag)));
     if issued.is_empty() { vec![(0, credentials.key.clone().into())] } else { issued }
 }
 
@@ -132,7 +145,7 @@ pub fn metadata_secrets(credentials: &Credentials) -> Vec<(u64, Vec<u8>)> {
 pub fn earlier_metadata_secrets(credentials: &Credentials, edition: u64) -> Vec<(u64, Vec<u8>)> {
     let past = sections_of(&credentials.key, PAST).filter_map(|it| Subtree::from_bytes(&it));
     let dated = past.filter_map(|it| Some((edition, it.secret_at(edition ^ DATED_RANK)?.into())));
-    dated.chain(secrets_in(&credentials.key, FORMER)).collect()
+    dated.chain([FORMER, DATED].into_iter().flat_map(|tag| secrets_in(&credentials.key, tag))).collect()
 }
 
 /// Returns the secrets from which a cell's root key follows, unless an operator gives one: that of the authority which has issued

@@ -37,6 +37,8 @@ pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
 /// changes.
 pub struct CellInfo {
     record: CellRecord,
+    /// Whether a node has ever joined this store.
+    has_nodes: bool,
     history: History,
     highest_revision_shown: u64,
     /// What callers had seen before this term, by their names.
@@ -70,7 +72,7 @@ pub struct CellInfo {
 
 impl CellInfo {
     /// Begins a term. If the store is empty, this creates the cell.
-    pub fn new(cx: &mut Context, stored: Option<CellRecord>, history: History) -> Self {
+    pub fn new(cx: &mut Context, stored: Option<CellRecord>, has_nodes: bool, history: History) -> Self {
         let is_new = stored.is_none();
         let mut record = stored.unwrap_or(CellRecord {
             id: cx.config.cell,
@@ -83,6 +85,7 @@ impl CellInfo {
         let mut cell = Self {
             former_store: None,
             record,
+            has_nodes,
             history,
             highest_revision_shown: 0,
             versions_shown: BTreeMap::new(),
@@ -100,6 +103,9 @@ impl CellInfo {
             marks_lapsed_at: None,
             is_list_outdated: true,
         };
+        if cell.is_blank() {
+            cell.record.cluster_version = cell.record.cluster_version.max(cx.config.first_version);
+        }
         if is_new {
             cell.save(cx);
         }
@@ -114,6 +120,35 @@ impl CellInfo {
 
     pub fn cluster_version(&self) -> ClusterVersion {
         self.record.cluster_version
+    }
+
+    /// Nothing in it says yet that it is a new cell's, and not the erased store of one that is being upgraded.
+    fn is_blank(&self) -> bool {
+        !self.has_nodes && !self.is_begun()
+    }
+
+    /// A blank store is saved with the last version, so that the last release can still recover the cell into it.
+    pub fn stored_version(&self) -> ClusterVersion {
+        let most =
+            if self.is_blank() { ClusterVersion::OF_LAST_RELEASE } else { ClusterVersion::OF_THIS_RELEASE };
+        self.cluster_version().min(most)
+    }
+
+    /// Returns the version that status has, and that commands must fit. A blank store that is known to have replaced another
+    /// cannot tell which version that had, so it shuts out neither release.
+    pub fn version_for_commands(&self) -> ClusterVersion {
+        let has_replaced_another =
+            self.recovery.is_some() || self.foreign_caller.is_some() || self.former_store.is_some();
+        if has_replaced_another { self.stored_version() } else { self.cluster_version() }
+    }
+
+    /// Call this in the step in which a node joins.
+    pub fn note_node(&mut self, cx: &mut Context) {
+        let stored = self.stored_version();
+        self.has_nodes = true;
+        if self.stored_version() != stored {
+            self.save(cx);
+        }
     }
 
     /// Returns the version in whose formats gateways write their slots.
@@ -153,7 +188,7 @@ impl CellInfo {
     }
 
     pub fn save(&self, cx: &mut Context) {
-        cx.put(Key::Cell, &self.record);
+        cx.put(Key::Cell, &CellRecord { cluster_version: self.stored_version(), ..self.record.clone() });
     }
 
     pub fn note_former_store(&mut self, cx: &Context, store: StoreId, remembered_by: &str) {

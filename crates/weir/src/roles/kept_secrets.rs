@@ -38,8 +38,10 @@ pub fn start(
     let (mut kept, mut failure, refreshed, host) = (own.clone(), None, seal.clone(), host.clone());
     host.clone().spawn(async move {
         loop {
-            for (rank, secret) in
-                host.tls().iter().flat_map(|tls| weir_tls::metadata_secrets(&tls.credentials()))
+            for (rank, secret) in host
+                .tls()
+                .iter()
+                .flat_map(|tls| weir_tls::metadata_secrets(&tls.credentials(), refreshed.cell_version()))
             {
                 own.add(rank, &secret);
             }

@@ -16,6 +16,7 @@ pub struct VolumeKey(pub [u8; 32]);
 pub struct RootKey {
     secret: [u8; 32],
     id: KeyId,
+    is_dated: bool,
 }
 
 /// The name of a key, which follows from it and may be shown to anybody.
@@ -80,14 +81,18 @@ impl RootKey {
     /// Nothing leads back to the `material`, so that may be a secret with other uses. It must be too long to guess.
     pub fn derived_from(material: &[u8]) -> Self {
         let secret = derive(material, &[], "weir root key");
-        Self { secret, id: KeyId(derive(&secret, &[], "weir root key: name")) }
+        Self { secret, id: KeyId(derive(&secret, &[], "weir root key: name")), is_dated: false }
     }
 
     /// Returns a key whose name tells its `second` since 1970, so that whoever has the materials of many can find the right one.
     pub fn dated(second: u64, material: &[u8]) -> Self {
-        let Self { secret, id } = Self::derived_from(material);
+        let Self { secret, id, .. } = Self::derived_from(material);
         let hash = u64::from_be_bytes(id.0) % (1 << HASH_BITS_OF_DATED);
-        Self { secret, id: KeyId((second << HASH_BITS_OF_DATED | hash).to_be_bytes()) }
+        Self { secret, id: KeyId((second << HASH_BITS_OF_DATED | hash).to_be_bytes()), is_dated: true }
+    }
+
+    pub fn is_dated(&self) -> bool {
+        self.is_dated
     }
 
     pub fn id(&self) -> KeyId {

@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
-use weir_core::compat;
+use weir_core::compat::{self, ClusterVersion};
 use weir_decisions::records::secrets::{put_secrets, take_secrets};
 use weir_host::{Host, Signal};
 use weir_metastore::{Keyring, ReadError, Seal, Store, Unsealed};
@@ -24,6 +24,7 @@ pub struct CellSeal {
     has_credentials: bool,
     pooled: RefCell<Keyring>,
     resealed: Cell<Option<u64>>,
+    cell_version: Cell<ClusterVersion>,
     is_to_admit_unsealed: Cell<bool>,
     refreshed: Signal,
     derive: Box<Derive>,
@@ -41,11 +42,17 @@ impl CellSeal {
             has_credentials,
             pooled,
             resealed,
+            cell_version: Cell::default(),
             is_to_admit_unsealed,
             refreshed,
             derive: Box::new(derive),
             found,
         }
+    }
+
+    /// Returns the oldest version until the store has been read.
+    pub fn cell_version(&self) -> ClusterVersion {
+        self.cell_version.get()
     }
 
     /// Each of the results has one secret. There can be one for each authority that the cell has had.
@@ -122,6 +129,10 @@ impl Seal for CellSeal {
 
     fn note_resealed(&self, edition: u64) {
         self.resealed.set(Some(edition));
+    }
+
+    fn note_cell_version(&self, version: ClusterVersion) {
+        self.cell_version.set(version);
     }
 
     fn admit_unsealed(&self) {

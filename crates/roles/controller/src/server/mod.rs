@@ -136,7 +136,7 @@ pub async fn run_monitored(
             dispatcher: &dispatcher,
             config: &config,
             memory: &memory,
-            root_keys: &secrets.root_keys,
+            secrets: &secrets,
             standby_state: StandbyState::new(config.failure_domain.unwrap_or_default()),
             trouble: None,
         };
@@ -171,7 +171,7 @@ struct Standby<'a> {
     dispatcher: &'a Dispatcher,
     config: &'a Config,
     memory: &'a Memory,
-    root_keys: &'a RefCell<RootKeys>,
+    secrets: &'a Secrets,
     standby_state: StandbyState,
     trouble: Option<RecordError>,
 }
@@ -210,14 +210,19 @@ impl Standby<'_> {
     /// A controller that cannot read every record would take the pieces of the others for garbage.
     fn check_readable(&self) -> Result<(), RecordError> {
         self.trouble.clone().map_or_else(|| self.standby_state.records.check_release(), Err)?;
-        check_roots(&self.standby_state.records, &mut self.root_keys.borrow_mut())
+        let (records, mut roots) = (&self.standby_state.records, self.secrets.root_keys.borrow_mut());
+        if let Some(cell) = &records.cell {
+            self.secrets.seal.note_cell_version(cell.cluster_version);
+            roots.note_cell_version(cell.cluster_version);
+        }
+        check_roots(records, &mut roots)
     }
 
     /// Checks how the records fit together, and unwraps their keys. Many are checked on another thread, while this one shows
     /// the standbys a leader at work.
     async fn check_all(self, leadership: &Leadership) -> Result<(StandbyState, Keys), StartError> {
         let (host, expected, roots) =
-            (&self.dispatcher.host, self.config.cell, self.root_keys.borrow().clone());
+            (&self.dispatcher.host, self.config.cell, self.secrets.root_keys.borrow().clone());
         let standby_state = self.standby_state;
         let count = standby_state.records.extents.len() + standby_state.records.volumes.len();
         let check = move || {
@@ -297,9 +302,10 @@ impl Dispatcher {
         let Some(leader) = leader else { return to.reply(Err(NotActive)) };
         let (version, is_command) =
             (leader.look(|state| state.cluster_version()), to.roles.contains(&Role::Operator));
+        let least = leader.look(|state| state.cell().version_for_commands());
         // Nodes and gateways are refused when they join, with an answer that they understand.
         // A mover that is too old could not read its orders, and would keep them.
-        if (is_command || to.roles == [Role::Mover]) && !to.from.check_caller_fits(version) {
+        if (is_command || to.roles == [Role::Mover]) && !to.from.check_caller_fits(least) {
             return;
         }
         match to.from.check_format(version) {

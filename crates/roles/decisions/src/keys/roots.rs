@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_format::protection::{KeyId, RootKey};
 use weir_wire::control::keys::RootKeyList;
 
 /// A key that is taken off the list stays in memory, so that it can still be replaced.
 #[derive(Clone, Default)]
 pub struct RootKeys {
+    given: RootKeyList,
+    /// Those of them that the cell may use.
     list: RootKeyList,
+    /// Release 0.4.0 cannot derive a dated key, so none is used until the upgrade from it is finished.
+    withholds_dated: bool,
     known: BTreeMap<KeyId, RootKey>,
     earlier: Option<Arc<EarlierKeys>>,
 }
@@ -28,9 +33,24 @@ impl RootKeys {
     /// Takes the keys that the controller would have after a restart, with the best first.
     pub fn set_list(&mut self, wanted: Option<&RootKey>, keys: &[RootKey]) {
         assert!(wanted.is_none_or(|it| keys.contains(it)), "a controller has the key that it wants");
-        self.list =
+        self.given =
             RootKeyList { wanted: wanted.map(RootKey::id), all: keys.iter().map(RootKey::id).collect() };
-        self.known.extend(self.list.all.iter().copied().zip(keys.iter().cloned()));
+        self.known.extend(self.given.all.iter().copied().zip(keys.iter().cloned()));
+        self.list_usable();
+    }
+
+    pub fn note_cell_version(&mut self, version: ClusterVersion) {
+        let withholds_dated = Gate::<12>::open(version).is_err();
+        if std::mem::replace(&mut self.withholds_dated, withholds_dated) != withholds_dated {
+            self.list_usable();
+        }
+    }
+
+    fn list_usable(&mut self) {
+        let is_usable = |id: &KeyId| !(self.withholds_dated && self.known[id].is_dated());
+        let all = Vec::from_iter(self.given.all.iter().copied().filter(is_usable));
+        let wanted = self.given.wanted.and_then(|it| Some(it).filter(is_usable).or(all.first().copied()));
+        self.list = RootKeyList { wanted, all };
     }
 
     pub fn list(&self) -> &RootKeyList {

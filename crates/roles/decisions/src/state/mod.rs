@@ -189,9 +189,10 @@ impl ControllerState {
         cx.secrets = secrets;
         let piece_floor = records.cell.as_ref().map(|cell| cell.piece_floor).unwrap_or_default();
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
+        let has_nodes = !records.nodes.is_empty();
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
-        let cell = CellInfo::new(&mut cx, records.cell, history);
+        let cell = CellInfo::new(&mut cx, records.cell, has_nodes, history);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let has_recorders = records.roster.as_ref().is_some_and(|record| record.roster.is_some());
         let mut state = Self {

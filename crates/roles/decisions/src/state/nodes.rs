@@ -40,7 +40,11 @@ impl ControllerState {
                 refusal
             }
         })?;
-        let Some((id, registration)) = self.nodes.register(&mut self.cx, &self.cell, &beat) else {
+        let registered = self.nodes.register(&mut self.cx, &self.cell, &beat);
+        if self.has_nodes() {
+            self.cell.note_node(&mut self.cx);
+        }
+        let Some((id, registration)) = registered else {
             return Ok(self.heartbeat_reply(false));
         };
         self.follow_registration(id, registration);

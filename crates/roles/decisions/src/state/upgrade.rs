@@ -27,7 +27,7 @@ impl ControllerState {
         });
         let own = ProcessReport::of_this_process(ProcessRole::Controller, &self.cx.config.name);
         let processes = nodes.chain(gateways).chain([own]).collect();
-        let cluster_version = self.cell.cluster_version();
+        let cluster_version = self.cell.version_for_commands();
         // A backup from before the switch brings back the cell's old version, but not that of the nodes' disks.
         let on_disks = self.nodes.iter().map(|(_, node)| node.disks.cluster_version).max();
         let partly_switched_to =

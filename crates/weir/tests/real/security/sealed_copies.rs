@@ -4,11 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use weir_core::NvmeKey;
+use weir_core::compat::ClusterVersion;
 use weir_metastore::{Backup, Keyring};
 use weir_wire::types::Extent;
 
 use crate::support::{Cluster, credentials_in, eventually, refuse, spec, succeed};
-use crate::upgrades::start_with_last_release;
+use crate::upgrades::{THIS_RELEASE, last_release, start_with_last_release};
 
 fn start(settings: &str) -> Cluster {
     let cluster = Cluster::start(&spec(&format!("tls = true\n{settings}"), &[64; 3]));
@@ -66,7 +67,12 @@ pub fn renew(cluster: &Cluster, name: &str) {
 
 /// Waits until a controller has retired every secret but the newest in the credentials of `c0`.
 fn await_only_newest_secret(cluster: &Cluster, name: &str) {
-    let (rank, secret) = weir_tls::metadata_secrets(&credentials_in(&home(cluster, "c0"))).pop().unwrap();
+    await_only_newest_secret_of(cluster, name, ClusterVersion::OF_THIS_RELEASE);
+}
+
+fn await_only_newest_secret_of(cluster: &Cluster, name: &str, version: ClusterVersion) {
+    let (rank, secret) =
+        weir_tls::metadata_secrets(&credentials_in(&home(cluster, "c0")), version).pop().unwrap();
     let mut expected = Keyring::default();
     expected.add(rank, &secret);
     expected.retire_earlier();
@@ -193,4 +199,36 @@ fn the_successor_of_a_successor_alone_recovers_a_cell_that_has_run_under_neither
     cluster.ensure_running();
     cluster.run("metadata recover");
     cluster.verify("g0", "plainly-named");
+}
+
+#[test]
+fn the_last_release_recovers_a_cell_after_a_revocation_in_an_unfinished_upgrade() {
+    let cluster = start_with_last_release(&spec("tls = true", &[64; 3]));
+    cluster.store("plainly-named", 2, "--copies 2");
+    let root_keys = || cluster.json("status")["encryption"]["root_keys"][0]["id"].take();
+    let first_root_key = root_keys();
+    cluster.install(THIS_RELEASE);
+    cluster.run("restart");
+    cluster.issue("controller", "stolen");
+    succeed(cluster.command("ca revoke controller stolen --yes --ca").arg(home(&cluster, "ca")));
+    renew(&cluster, "c0");
+    await_only_newest_secret_of(&cluster, "c0", ClusterVersion::OF_LAST_RELEASE);
+
+    cluster.run("down");
+    cluster.erase_stores();
+    fs::remove_file(home(&cluster, "c0").join("kept-secrets-0")).unwrap();
+    cluster.install(last_release());
+    renew(&cluster, "c0");
+    cluster.ensure_running();
+    cluster.run("metadata recover");
+    cluster.verify("g0", "plainly-named");
+
+    // With the finish come the secret and the root key that the stolen credentials cannot derive.
+    cluster.install(THIS_RELEASE);
+    renew(&cluster, "c0");
+    cluster.run("restart");
+    assert_eq!(root_keys(), first_root_key);
+    cluster.run("upgrade finish");
+    await_only_newest_secret(&cluster, "c0");
+    eventually("the root key is replaced", || root_keys() != first_root_key);
 }

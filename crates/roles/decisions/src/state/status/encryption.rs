@@ -25,7 +25,7 @@ impl ControllerState {
             clear_bytes: bytes_of(self.extents.clear_slots()),
             root_keys: self.keys.roots_in_use().map(report).collect(),
             is_root_key_settled: self.keys.roots_in_use().all(is_wanted) && self.are_keys_saved(),
-            heirs_of_keys: Added::if_switched_on(self.cell.cluster_version(), self.heirs_of_keys()),
+            heirs_of_keys: Added::if_switched_on(self.cell.version_for_commands(), self.heirs_of_keys()),
         })
     }
 
