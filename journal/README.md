@@ -284,6 +284,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A change of policy that could not fit was accepted (H10)](bugs/conversion-that-cannot-fit.md)
 - [Restores and standbys dropped a part of the policy](bugs/copies-dropped-settings.md)
 - [A move or a mirror's round hung once its copy had lost its map](bugs/copy-hung-on-a-lost-map.md)
+- [A copy of the authority revoked nobody at etcd](bugs/copy-of-the-authority-revoked-nobody-at-etcd.md)
 - [A routine creation began a cell on an erased store](bugs/creation-began-an-erased-cell.md)
 - [A credit put both copies in one rack](bugs/credit-in-one-rack.md)
 - [Status stated more credit than could be written (P110)](bugs/credit-overstated.md)
@@ -345,7 +346,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A half-full cell was warned that a loss could stop its writes](bugs/false-warning-of-a-loss.md)
 - [A fill got ENOSPC seconds before it would fit](bugs/fast-fill-is-refused.md)
 - [One term's fencing tokens ran into the next term's (S8)](bugs/fencing-token-overflow.md)
-- [The finish of an upgrade overlooks API servers](bugs/finish-overlooks-api-servers.md)
+- [The finish of an upgrade overlooked movers, API servers and etcd's members](bugs/finish-overlooks-api-servers.md)
 - [A recovery from a cell's first copy waited for nobody](bugs/first-copy-names-no-recorders.md)
 - [The safe copy of the authority recovered nothing after a revocation](bugs/first-copy-of-the-authority.md)
 - [A mirror of a small and a large disk never got its first copy (J7)](bugs/first-copy-of-unequal-disks.md)
@@ -382,7 +383,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Just after a failover the API listed no gateway, or only one (P79, P96)](bugs/gateways-after-a-failover.md)
 - [Copies that had been given up overwrote a later backup](bugs/given-up-copies-look-whole.md)
 - [A snapshot that had been given up was taken after a later change](bugs/given-up-snapshot-lands.md)
-- [After a revocation in an unfinished upgrade, 0.4.0 cannot recover a lost store](bugs/going-back-after-a-revocation.md)
+- [After a revocation in an unfinished upgrade, 0.4.0 could not recover a lost store](bugs/going-back-after-a-revocation.md)
 - [Installing the package of 0.2.0 had systemd kill every role](bugs/going-back-kills-every-role.md)
 - [Writes before a goodbye were dropped if there were more than 128 (W8)](bugs/goodbye-drops-writes.md)
 - [After a lost store, writes to a grown volume wiped each other's sectors](bugs/growth-after-lost-changes.md)
@@ -447,6 +448,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway went on reading a volume whose grant had been lost with the store](bugs/lost-grant.md)
 - [Writes under a lost page of the map stopped takeovers and cleaning](bugs/lost-page.md)
 - [Quotas vanished with the directory's store, or jammed cell 0 (M15)](bugs/lost-quotas.md)
+- [A store that was lost during an upgrade passed for version 12](bugs/lost-store-passed-for-version-12.md)
 - [Two nodes in maintenance stopped a cell whose controller restarted](bugs/maintenance-held-up-a-start.md)
 - [Maintenance was accepted for nodes without which nothing could be saved](bugs/maintenance-of-recorders.md)
 - [After 128 starts, intact disks were said to have lost writes](bugs/many-starts.md)
@@ -685,7 +687,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One node could falsify data that had no signatures, and a scrub found nothing (S2)](bugs/unsigned-data.md)
 - [A spindle with an unwritable part stopped its whole node (R6)](bugs/unwritable-region.md)
 - [Status called a cell whole while its recorders were not (P30)](bugs/up-before-recording.md)
-- [An upgrade stops a tenant's snapshots without a word](bugs/upgrade-stops-a-tenants-snapshots.md)
+- [An upgrade stopped a tenant's snapshots without a word](bugs/upgrade-stops-a-tenants-snapshots.md)
 - [A use remained after an eviction of all clients](bugs/use-outlives-its-eviction.md)
 - [Mirrors used up a cell's volume numbers](bugs/volume-numbers-run-out.md)
 - [A volume that got no flash stayed pending](bugs/volume-without-flash-stays-pending.md)

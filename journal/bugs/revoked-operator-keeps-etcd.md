@@ -13,7 +13,7 @@
 **What it cost.** Each revocation, even a tenant's, breaks the calls that are under way at that member.
 
 **After an upgrade.** An independent test of the operator's tools at 1809a7e9 followed the guide, which restarted no member, and the old keepers left the connections open. The guide and the changelog now have that step, and
-`weir upgrade status` says that it does not cover the members. It cannot tell which have been restarted, since a keeper's key may call neither the store nor a controller.
+`weir upgrade status` [lists the members](finish-overlooks-api-servers.md).
 
 ## A revoked member
 

@@ -7,4 +7,4 @@ mod embedded;
 mod etcd;
 
 pub use embedded::{EmbeddedStore, OpenError};
-pub use etcd::{BadEndpoints, ETCD_FLAGS, EtcdStore};
+pub use etcd::{BadEndpoints, ETCD_FLAGS, EtcdStore, name_of_member_program};

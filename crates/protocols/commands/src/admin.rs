@@ -49,7 +49,7 @@ use crate::tenants::{
     AdjustQuota, Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant, TenantQuota,
 };
 use crate::turns::{AskAboutTurn, TurnVerdict};
-use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
+use crate::upgrade::{Companions, GetSoftware, ListCompanions, ProcessReport, SwitchOn};
 use crate::volumes::{
     CapVolume, ChangeAttachments, ChangePolicy, CreateVolumes, DeleteVolumes, GrowVolume, ReserveSpace,
     VolumeReport,
@@ -60,6 +60,7 @@ weir_rpc::service! {
         400: GetStatus by Controller | Operator | Platform | Backup | Reader | Api | Mover => Answer<Status>,
         401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
         402: GetSoftware by Operator | Platform | Backup | Reader => ProcessReport,
+        5210: ListCompanions by Operator | Platform | Backup | Reader => Companions,
         403: SwitchOn by Operator => Outcome<()>,
         405: ListCells by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Api | Mover | Mirror => Answer<Vec<Vec<String>>>,
         1020: ListVolumePage by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<VolumeReport>>,

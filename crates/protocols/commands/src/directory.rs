@@ -21,7 +21,7 @@ use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
 use crate::tenants::{AdjustQuota, ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::turns::AskAboutTurn;
-use crate::upgrade::{GetSoftware, SwitchOn};
+use crate::upgrade::{GetSoftware, ListCompanions, SwitchOn};
 use crate::volumes::{CreateVolumes, DeleteVolumes, GrowVolume};
 
 weir_rpc::service! {
@@ -36,7 +36,7 @@ weir_rpc::service! {
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
         GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn, FindBearers, GetReadiness,
-        IfUnchanged, GrowIfUnchanged, AdjustQuota, AskAboutTurn,
+        IfUnchanged, GrowIfUnchanged, AdjustQuota, AskAboutTurn, ListCompanions,
     }
 }
 

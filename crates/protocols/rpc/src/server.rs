@@ -138,6 +138,10 @@ impl Replier {
         self.connection.principal.get().and(self.connection.caller.as_ref())
     }
 
+    pub fn caller_version(&self) -> u8 {
+        self.caller_version
+    }
+
     /// Returns whether the caller's release fits the cluster, and tells it why if not.
     pub fn check_caller_fits(&self, cluster: ClusterVersion) -> bool {
         cluster.admit(self.caller_version).map_err(|mismatch| self.reject_as_misfit(mismatch)).is_ok()

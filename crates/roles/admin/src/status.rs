@@ -60,7 +60,7 @@ impl Client {
         let answering = all.filter(|&(id, _)| cells.get(id).is_none_or(|cell| cell.error.is_none()));
         let objections = join_all(answering.map(|(_, cell)| cell.objection_to_directory())).await;
         status.warnings.splice(..0, objections.into_iter().flatten());
-        self.add_standbys(&mut status.upgrade, STANDBYS_ANSWER_WITHIN).await?;
+        self.add_unrecorded(&mut status.upgrade, STANDBYS_ANSWER_WITHIN, false).await?;
         // No process reports an operator's certificate.
         let own = self.host().tls().and_then(|tls| tls.expiries().into_iter().next());
         status

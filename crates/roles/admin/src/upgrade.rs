@@ -5,10 +5,10 @@ use std::time::Duration;
 use serde::Serialize;
 use weir_commands::upgrade::{ProcessReport, SwitchOn, UpgradeReport};
 use weir_core::CellId;
-use weir_core::compat::{ClusterVersion, VERSION};
+use weir_core::compat::{ClusterVersion, FIRST_VERSION, VERSION};
 use weir_core::size::Size;
-use weir_wire::refusal;
 use weir_wire::types::{LEASE, ProcessRole};
+use weir_wire::{Warning, WarningCode, refusal};
 
 pub use crate::client::Unanswered;
 use crate::phrase::in_counting_order;
@@ -26,6 +26,24 @@ pub struct UpgradeStatus {
     #[serde(flatten)]
     pub report: UpgradeReport,
     pub unheard: Vec<Unanswered>,
+    /// Why a cell's store is not trusted. The report may then lack that cell's processes, and its version says nothing.
+    pub doubt: Option<String>,
+    #[serde(skip)]
+    may_lack_movers: bool,
+}
+
+/// Returns the warning of a store that cannot speak for its cell, if there is one.
+pub fn doubt_in(warnings: &[Warning]) -> Option<&Warning> {
+    use WarningCode::{StoreRecovering, StoreRolledBack, WrongStore};
+    warnings.iter().find(|it| matches!(it.code, StoreRecovering | StoreRolledBack | WrongStore))
+}
+
+impl UpgradeStatus {
+    fn check_is_known(&self) -> Result<()> {
+        let refusal =
+            |why| refusal!(StoreRefused, "cannot tell which version is in use, or who runs what. {why}");
+        self.doubt.as_ref().map_or(Ok(()), |why| Err(refusal(why)))
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -36,22 +54,34 @@ pub struct Finished {
 
 impl Client {
     pub async fn upgrade_status(&self) -> Result<UpgradeStatus> {
-        let mut report = self.status().await?.upgrade;
-        let unheard = self.add_standbys(&mut report, ANSWER_WITHIN).await?;
+        let status = self.status().await?;
+        let (doubt, mut report) = (doubt_in(&status.warnings).map(|it| it.message.clone()), status.upgrade);
+        let gaps = self.add_unrecorded(&mut report, ANSWER_WITHIN, true).await?;
         report.processes.sort_by_cached_key(|process| (process.role, in_counting_order(&process.name)));
-        Ok(UpgradeStatus { report, unheard })
+        Ok(UpgradeStatus { report, unheard: gaps.unheard, doubt, may_lack_movers: gaps.may_lack_movers })
     }
 
-    /// Switches this release's version on, for good. It goes on `without` the controllers and directory processes at these
-    /// addresses, if they do not answer.
+    /// Switches this release's version on, for good. It goes on `without` the controllers, directory processes and members of etcd
+    /// at these addresses, and the movers and API servers of these names, if they do not answer.
     pub async fn finish_upgrade(&self, without: &[String]) -> Result<Finished> {
-        let deadline = self.host().now() + LEASES_END_WITHIN;
-        let mut survey = self.upgrade_status().await?;
-        while waits_only_for_leases(&survey.report) && self.host().now() < deadline {
-            self.host().sleep(POLL).await;
-            survey = self.upgrade_status().await?;
+        let take_survey = async || {
+            let mut survey = self.upgrade_status().await?;
+            survey.report.processes.retain(|it| !(it.is_silent_caller() && without.contains(&it.name)));
+            survey.check_is_known().map(|()| survey)
+        };
+        let mut survey = take_survey().await?;
+        if survey.report.cluster_version.get() < VERSION {
+            self.confirm_stores().await?;
+            let deadline = self.host().now() + LEASES_END_WITHIN;
+            survey = take_survey().await?;
+            while (survey.may_lack_movers || waits_only_for_leases(&survey.report))
+                && self.host().now() < deadline
+            {
+                self.host().sleep(POLL).await;
+                survey = take_survey().await?;
+            }
         }
-        let UpgradeStatus { report, unheard } = survey;
+        let UpgradeStatus { report, unheard, .. } = survey;
         let newest = report.newest_version();
         if newest > VERSION {
             return Err(refusal!(
@@ -97,6 +127,16 @@ impl Client {
             }
             self.host().sleep(POLL).await;
         }
+    }
+
+    /// An erased store lists no node, and doubts itself only once one has called. But it confirms no command meanwhile, not even
+    /// this one, which changes nothing.
+    async fn confirm_stores(&self) -> Result<()> {
+        let cells = self.cells().await?.into_iter().filter(|&cell| !std::ptr::eq(cell, self));
+        for (cell, id) in cells.zip(0..) {
+            cell.order(&SwitchOn { version: FIRST_VERSION, cell: Some(CellId(id)) }).await?;
+        }
+        Ok(())
     }
 
     /// Cells share nothing that has a version, so it does no harm if this stops between two of them.

@@ -23,7 +23,7 @@ use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_commands::scope::Scope;
 use weir_commands::snapshots::volume_name_of;
 use weir_commands::turns::Turn;
-use weir_commands::upgrade::ProcessReport;
+use weir_commands::upgrade::{Companions, ProcessReport};
 use weir_host::Host;
 use weir_metastore::{Replica, Store};
 use weir_rpc as rpc;
@@ -77,12 +77,13 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
-    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
+    let replica = Rc::new(Replica::new(&host, store.clone(), &config.advertise));
     let dispatcher = Rc::new(Dispatcher {
         replica: replica.clone(),
         host: host.clone(),
         address: config.advertise.clone(),
         cells: config.cells,
+        store,
         leader: RefCell::new(None),
     });
     let serving = dispatcher.clone();
@@ -119,6 +120,7 @@ struct Dispatcher {
     host: Host,
     address: String,
     replica: Rc<Replica>,
+    store: Rc<dyn Store>,
     cells: Vec<Vec<String>>,
     leader: RefCell<Option<Rc<Leader>>>,
 }
@@ -132,6 +134,15 @@ impl Dispatcher {
             DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
             DirectoryCall::GetSoftware(_, to) => {
                 to.reply(ProcessReport::of_this_process(ProcessRole::Directory, &self.address));
+            }
+            DirectoryCall::ListCompanions(call, to) => {
+                let (mut companions, store) = (Companions::default(), self.store.clone());
+                self.host.spawn(async move {
+                    if call.asks_etcd {
+                        companions.add_etcd(call.gate, store.releases().await);
+                    }
+                    to.reply(companions);
+                });
             }
             DirectoryCall::GetReadiness(_, to) => {
                 let duty = if self.leader.borrow().is_some() { Duty::Active } else { self.replica.duty() };

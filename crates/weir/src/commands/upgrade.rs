@@ -22,8 +22,9 @@ pub enum Command {
     ///
     /// It then waits until any data that an earlier release has left fragile has been rewritten.
     Finish {
-        /// Go on without a controller or a directory process that is gone for good. Give it once for each
-        #[arg(long, value_name = "ADDRESS")]
+        /// Go on without one that is gone for good: the address of a controller, a directory process or a member of etcd, or
+        /// the name of a mover or an API server. Give it once for each
+        #[arg(long, value_name = "ADDRESS|NAME")]
         without: Vec<String>,
     },
 }
@@ -56,7 +57,11 @@ impl Command {
 pub fn under_way(report: &UpgradeReport) -> Option<Vec<String>> {
     let mut by_release = BTreeMap::<&Software, Vec<&str>>::new();
     for process in &report.processes {
-        by_release.entry(&process.software).or_default().push(&process.name);
+        // One of which only the version is known goes with a release that has it.
+        let mut all = report.processes.iter().map(|it| &it.software);
+        let alike = all.find(|it| it.version == process.software.version && !it.release.is_empty());
+        let software = alike.filter(|_| process.software.release.is_empty()).unwrap_or(&process.software);
+        by_release.entry(software).or_default().push(&process.name);
     }
     if by_release.len() <= 1 && report.newest_version() <= report.cluster_version.get() {
         return None;
@@ -76,6 +81,8 @@ fn what_is_next(report: &UpgradeReport) -> String {
             "Version {highest} has been switched on, but not in every cell or not in a backup that was restored, \
              so there is no going back. Run `weir upgrade finish` again."
         )
+    } else if report.behind(cluster.get()).next().is_some() {
+        format!("Version {cluster} is switched on. Upgrade those that lack it.")
     } else if newest <= cluster.get() {
         format!("Version {cluster} is switched on.")
     } else if nodes().count() > 0 && nodes().all(|node| node.is_away) {
@@ -100,9 +107,11 @@ fn render(survey: &UpgradeStatus) -> String {
     }
     let unheard =
         survey.unheard.iter().map(|it| format!("Cannot tell what {} runs: {}.\n", it.address, it.why));
-    let members =
-        "Members of etcd and API servers are not listed. Restart any that an earlier release has started.";
-    format!("{table}\n{members}\n{}{}", unheard.collect::<String>(), what_is_next(&survey.report))
+    let next = match &survey.doubt {
+        Some(why) => format!("It is not known which version is in use, or who else runs what. {why}"),
+        None => what_is_next(&survey.report),
+    };
+    format!("{table}\n{}{next}", unheard.collect::<String>())
 }
 
 #[cfg(test)]

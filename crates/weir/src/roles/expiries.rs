@@ -12,6 +12,8 @@ use weir_wire::control::ReportExpiries;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A new controller has heard no report, so they are repeated.
 const BETWEEN_REPORTS: Duration = Duration::from_secs(60);
+/// An idle API server makes no other call, and the controllers must know its version before an upgrade is finished.
+const BETWEEN_REPORTS_OF_API: Duration = Duration::from_secs(5);
 const BETWEEN_LOG_LINES: Duration = Duration::from_secs(3600);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const BETWEEN_VISITS: Duration = Duration::from_secs(600);
@@ -52,9 +54,11 @@ fn due(host: &Host) -> Vec<Expiry> {
     due
 }
 
-/// It reports once at the start, which withdraws what an earlier run has reported. Then it is silent until something is due.
+/// It reports once at the start, which withdraws what an earlier run has reported. Then any role but
+/// the API is silent until something is due.
 pub fn keep_reporting(host: &Host, name: &str, audience: WarningTarget) {
     let (own, name) = (host.clone(), name.to_owned());
+    let is_api = host.tls().is_some_and(|tls| tls.identity().role() == Role::Api);
     let reporting = async move {
         let (host, mut reported, mut log_at) = (own, None::<(Instant, Vec<String>)>, Instant::default());
         loop {
@@ -66,7 +70,11 @@ pub fn keep_reporting(host: &Host, name: &str, audience: WarningTarget) {
             }
             let holders: Vec<_> = due.iter().map(|expiry| expiry.holder.clone()).collect();
             let is_known = reported.as_ref().is_some_and(|(at, told)| {
-                *told == holders && (holders.is_empty() || host.now() - *at < BETWEEN_REPORTS)
+                let is_recent = match is_api {
+                    true => host.now() - *at < BETWEEN_REPORTS_OF_API,
+                    false => holders.is_empty() || host.now() - *at < BETWEEN_REPORTS,
+                };
+                *told == holders && is_recent
             });
             if !is_known {
                 // A report that is not answered may have arrived, and must then be withdrawn too.

@@ -100,7 +100,9 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
         assert!(refusal.contains(&format!("{behind} (version {LAST}")), "{refusal}");
     }
     roll(&cluster, &load, THIS_RELEASE, "c2 n3 n4 g1");
-    await_all_at(&cluster, VERSION, 10);
+    assert!(refuse(&mut cluster.command("upgrade finish")).contains(&format!("etcd e0 (version {LAST})")));
+    roll(&cluster, &load, THIS_RELEASE, "e0 e1 e2");
+    await_all_at(&cluster, VERSION, 13);
 
     // All have the new release, and it is still not used. What it writes now, the old one reads.
     assert!(cluster.run("status").contains("`weir upgrade finish` switches"));
@@ -189,4 +191,57 @@ fn several_cells_and_their_directory_are_switched_on_together() {
     load.await_progress();
     load.finish();
     ["old", "new", "newest"].into_iter().for_each(|volume| cluster.verify("g1", volume));
+}
+
+#[test]
+fn the_finish_waits_for_movers_and_api_servers() {
+    let cluster = start_with_last_release(&spec("tls = true\nmovers = 2\napi_servers = 1", &[128; 3]));
+    cluster.install(THIS_RELEASE);
+    cluster.run("restart c0 n0 n1 n2 g0");
+    // An API server of the last release calls the controller when it starts, and with each request.
+    cluster.kill(&["a0"]);
+    cluster.install(last_release());
+    cluster.run("up --detach a0");
+    cluster.install(THIS_RELEASE);
+    let await_all_named = |names: &[String]| {
+        eventually("those that are behind are named", || {
+            let refusal = refuse(&mut cluster.command("upgrade finish"));
+            names.iter().all(|it| refusal.contains(it))
+        })
+    };
+    await_all_named(&["mover m0", "mover m1", "api a0"].map(|it| format!("{it} (version {LAST}")));
+    assert!(refuse(&mut cluster.command("upgrade finish --without m1")).contains("mover m1"));
+
+    cluster.run("restart m0 a0");
+    cluster.kill(&["m1"]);
+    await_all_named(&[format!("yet: mover m1 (version {LAST}, away). Upgrade them, or give --without m1")]);
+    cluster.run("upgrade finish --without m1");
+    assert_eq!(cluster_version(&cluster), VERSION);
+}
+
+#[test]
+fn a_store_that_is_lost_before_the_finish_has_no_version_and_bars_no_way_back() {
+    for (settings, controller, node) in [("tls = true", "c0", "n1"), ("cells = 2", "c1", "n9")] {
+        let nodes = if controller == "c0" { 5 } else { 10 };
+        let cluster = start_with_last_release(&spec(settings, &vec![128; nodes]));
+        cluster.store("old", 4, &format!("--copies 3 --cell {}", &controller[1..]));
+        cluster.install(THIS_RELEASE);
+        cluster.run(if nodes == 5 { "restart c0" } else { "restart c0 c1 d0 g0 n0 n2 n4 n6 n8" });
+        cluster.kill(&[node, controller]);
+        fs::remove_dir_all(cluster.directory(controller)).unwrap();
+        cluster.command(&format!("up --detach {controller}")).output().unwrap();
+        eventually("status says so", || {
+            let shown = cluster.command("upgrade status").output().unwrap().stdout;
+            String::from_utf8_lossy(&shown).contains("It is not known which version is in use")
+        });
+        assert!(refuse(&mut cluster.command("upgrade finish")).contains("cannot tell which version"));
+
+        cluster.install(last_release());
+        cluster.run("upgrade status");
+        cluster.run("down");
+        cluster.ensure_running();
+        cluster.run("metadata recover");
+        cluster.verify("g0", "old");
+        assert_eq!(cluster_version(&cluster), LAST);
+    }
 }

@@ -34,7 +34,7 @@ pub fn is_neighbour(version: u8) -> bool {
 /// The release and version that a process runs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Software {
-    /// The release, as `weir --version` prints it. Several releases may have one version.
+    /// The release, as `weir --version` prints it. Several releases may have one version. It is empty if only that is known.
     pub release: String,
     pub version: u8,
 }
@@ -48,7 +48,10 @@ impl Default for Software {
 
 impl fmt::Display for Software {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Weir {} (version {})", self.release, self.version)
+        match self.release.as_str() {
+            "" => write!(f, "Weir (version {})", self.version),
+            release => write!(f, "Weir {release} (version {})", self.version),
+        }
     }
 }
 

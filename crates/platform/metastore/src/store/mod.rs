@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 pub use memory::{Faults, Image, MemoryStore};
 pub(crate) use retrying::RetryingStore;
+use weir_core::compat::Software;
 
 /// The store did not answer. A transaction may have taken effect, or may yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,6 +18,9 @@ pub(crate) use retrying::RetryingStore;
 pub struct StoreError(pub String);
 
 pub type Reply<'a, T> = LocalBoxFuture<'a, Result<T, StoreError>>;
+
+/// A member's address, and then its name and the release that has started it, or why those are not known.
+pub type MemberRelease = (String, Result<(String, Software), String>);
 
 /// An ordered map whose every operation is linearizable. No value is empty.
 pub trait Store {
@@ -34,6 +38,11 @@ pub trait Store {
     /// Returns why reads fail or else why writes do, if the last one has.
     fn last_error(&self) -> Option<String> {
         None
+    }
+
+    /// Asks each of the store's members beside which a part of Weir runs.
+    fn releases(&self) -> LocalBoxFuture<'_, Vec<MemberRelease>> {
+        Box::pin(async { Vec::new() })
     }
 }
 

@@ -12,12 +12,12 @@ use weir_wire::control::spares::{EtcdHealth, EtcdSpace};
 
 use super::{EtcdStore, in_words};
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// A quota changes only when its member is started again.
 const QUOTA_BELIEVED_FOR: Duration = Duration::from_secs(300);
 /// etcd's own default. It is assumed of a member that does not tell, since it is lower than the one in Weir's flags.
 const USUAL_QUOTA_BYTES: u64 = 2 << 30;
-const MAX_METRICS_BYTES: usize = 4 << 20;
+const MAX_PAGE_BYTES: usize = 4 << 20;
 
 /// What earlier examinations have found. The keys are places in the list of endpoints.
 #[derive(Default)]
@@ -99,24 +99,28 @@ impl EtcdStore {
         if let Some((_, bytes)) = known.filter(|&(at, _)| self.host.now() - at < QUOTA_BELIEVED_FOR) {
             return bytes;
         }
-        let page =
-            self.host.timeout(ANSWER_WITHIN, self.metrics_of(&self.endpoints[nth])).await.ok().flatten();
+        let page = self
+            .host
+            .timeout(ANSWER_WITHIN, self.page_of(&self.endpoints[nth], "/metrics"))
+            .await
+            .ok()
+            .flatten();
         let told = page.as_deref().and_then(quota_in);
         let bytes = told.or(known.map(|(_, bytes)| bytes)).unwrap_or(USUAL_QUOTA_BYTES);
         self.known.borrow_mut().quotas.insert(nth, (self.host.now(), bytes));
         bytes
     }
 
-    async fn metrics_of(&self, endpoint: &str) -> Option<String> {
+    pub(super) async fn page_of(&self, endpoint: &str, path: &str) -> Option<String> {
         let mut stream = self.host.connect(without_scheme(endpoint)).await.ok()?;
         if let Some(tls) = self.host.tls() {
             stream = tls.call(stream, Role::Etcd).await.ok()?;
         }
         let (outbox, mut inbox, writing) = (Outbox::default(), Inbox::new(stream.clone()), stream);
         // In this version of HTTP the page comes whole, and ends with the connection.
-        outbox.push(Bytes::from_static(b"GET /metrics HTTP/1.0\r\n\r\n"));
+        outbox.push(Bytes::from(format!("GET {path} HTTP/1.0\r\n\r\n")));
         let _writer = self.host.spawn_scoped(async move { drop(outbox.pump(&*writing).await) });
-        while inbox.buffer.len() < MAX_METRICS_BYTES && inbox.fill(inbox.buffer.len() + 1).await.is_ok() {}
+        while inbox.buffer.len() < MAX_PAGE_BYTES && inbox.fill(inbox.buffer.len() + 1).await.is_ok() {}
         Some(String::from_utf8_lossy(&inbox.buffer).into())
     }
 }

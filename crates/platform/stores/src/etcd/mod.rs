@@ -6,6 +6,7 @@
 
 mod clients;
 mod health;
+mod releases;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -16,11 +17,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_client::{Client, Compare, CompareOp, DeleteOptions, GetOptions, KvClient, Txn, TxnOp};
 use futures::StreamExt;
+use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use weir_host::{Host, Outage};
-use weir_metastore::store::{Reply, Store, StoreError, Transaction};
+use weir_metastore::store::{MemberRelease, Reply, Store, StoreError, Transaction};
 
 use self::clients::{Trust, clients_of};
+pub use self::releases::name_of_member_program;
 
 /// The flags that Weir needs on each etcd member. `journal/metadata-store.md` gives the reasons.
 pub const ETCD_FLAGS: &[&str] = &[
@@ -235,6 +238,10 @@ impl EtcdStore {
 }
 
 impl Store for EtcdStore {
+    fn releases(&self) -> LocalBoxFuture<'_, Vec<MemberRelease>> {
+        Box::pin(self.ask_for_releases())
+    }
+
     fn get<'a>(&'a self, key: &'a str) -> Reply<'a, Option<Bytes>> {
         Box::pin(self.read(async move |mut client| {
             let found = client.get(self.key(key), None).await?.take_kvs().pop();

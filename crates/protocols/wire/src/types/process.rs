@@ -1,7 +1,7 @@
 //! What is said about a process: its role, a node's state and load, and where a gateway serves NVMe/TCP.
 
-use serde::{Deserialize, Serialize};
-use weir_core::compat::Added;
+use serde::{Deserialize, Serialize, Serializer};
+use weir_core::compat::{Added, Gate};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -10,6 +10,9 @@ pub enum ProcessRole {
     Directory,
     Node,
     Gateway,
+    Mover(Gate<12>),
+    Api(Gate<12>),
+    Etcd(Gate<12>),
 }
 
 impl ProcessRole {
@@ -19,7 +22,15 @@ impl ProcessRole {
             Self::Directory => "directory",
             Self::Node => "node",
             Self::Gateway => "gateway",
+            Self::Mover(_) => "mover",
+            Self::Api(_) => "api",
+            Self::Etcd(_) => "etcd",
         }
+    }
+
+    /// In JSON a role is its name, also if it has a gate.
+    pub fn serialize_by_name<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.serialize_str(self.name()) } else { self.serialize(to) }
     }
 }
 

@@ -4,6 +4,7 @@ mod admin;
 mod asker;
 mod authorization;
 mod commands;
+mod companions;
 mod control;
 mod cordons;
 mod disks;
@@ -92,13 +93,15 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
-    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
+    let replica = Rc::new(Replica::new(&host, store.clone(), &config.advertise));
     let dispatcher = Rc::new(Dispatcher {
         replica: replica.clone(),
         host: host.clone(),
         name: config.name.clone(),
         leader: RefCell::new(None),
         callers: Rc::default(),
+        heard: RefCell::new(companions::Heard::new(host.now())),
+        store,
         held_calls: Rc::default(),
     });
     let serving = dispatcher.clone();
@@ -253,6 +256,8 @@ struct Dispatcher {
     replica: Rc<Replica>,
     leader: RefCell<Option<Rc<Leader>>>,
     callers: Rc<RefCell<Callers>>,
+    heard: RefCell<companions::Heard>,
+    store: Rc<dyn Store>,
     /// Every call that waits for its answer has one reference.
     held_calls: Rc<()>,
 }
@@ -295,6 +300,7 @@ impl Dispatcher {
     }
 
     fn dispatch(&self, to: Asker, take: Take) {
+        self.note_if_api_server(&to.from);
         let has_room = |leader: &Rc<Leader>| {
             Rc::strong_count(&self.held_calls) < MAX_CALLS_HELD && !leader.leadership.is_congested()
         };

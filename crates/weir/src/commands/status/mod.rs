@@ -163,7 +163,8 @@ fn summary(status: &Status, cells: usize, details: bool) -> String {
             Size(status.rebalance.gain_bytes),
         );
     }
-    if let Some(lines) = super::upgrade::under_way(&status.upgrade) {
+    let is_version_known = weir_admin::upgrade::doubt_in(&status.warnings).is_none();
+    if let Some(lines) = super::upgrade::under_way(&status.upgrade).filter(|_| is_version_known) {
         text += &format!("\n{}  {}\n", paint(BOLD, "Upgrade"), lines.join("\n         "));
     }
     let scrub = status.scrub;

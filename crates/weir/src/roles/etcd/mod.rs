@@ -55,7 +55,7 @@ impl Etcd {
 
     fn become_member(self, list: Option<List>) -> Result<Infallible> {
         let mut etcd = Command::new("etcd");
-        etcd.args(weir_stores::ETCD_FLAGS);
+        etcd.arg0(weir_stores::name_of_member_program()).args(weir_stores::ETCD_FLAGS);
         // If this fails, the reader is dropped first, and so sends no signal before the error has been printed.
         let (writer, _reader);
         if let Some(list) = list {

@@ -12,7 +12,6 @@ use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, spec};
 
 /// The finish of an upgrade goes by the same list, and an older server is refused from then on.
 #[test]
-#[should_panic(expected = "no API server is listed")]
 fn the_status_of_an_upgrade_shows_which_release_an_api_server_runs() {
     let cluster = start(1, "");
     assert_eq!(User::new(&cluster, "platform", "cloud").send("GET volumes").0, 200);

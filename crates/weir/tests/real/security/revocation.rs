@@ -88,7 +88,6 @@ fn a_revoked_operator_is_refused_by_controllers_and_by_etcd() {
 
 /// A member that an earlier release has started leaves a revoked key's connections open.
 #[test]
-#[should_panic(expected = "no member of etcd is listed")]
 fn the_status_of_an_upgrade_shows_which_release_has_started_etcd() {
     let status = secured("metadata = \"etcd\"").json("upgrade status");
     let is_listed = status["processes"].as_array().unwrap().iter().any(|it| it["name"] == "e0");

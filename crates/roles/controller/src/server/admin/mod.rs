@@ -85,6 +85,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::GetSoftware(_, to) => {
             to.reply(ProcessReport::of_this_process(ProcessRole::Controller, &dispatcher.0.name));
         }
+        AdminCall::ListCompanions(call, to) => dispatcher.0.list_companions(call, to),
         AdminCall::SwitchOn(call, to) => answer(dispatcher, to, |state| state.switch_on(call)),
         AdminCall::ListExtents(call, to) => {
             query_as(Output::Status, dispatcher, to, |state| state.list_extents(call.after))
@@ -260,6 +261,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }
         AdminCall::Letter(call, to) => dispatcher.answer_query(to, |leader| answer_letter(leader, call)),
         AdminCall::ClaimShipments(call, to) => {
+            dispatcher.0.note_mover(&call.name, &to.replier());
             dispatcher.answer_query(to, |leader| claim_shipments(leader, call))
         }
         AdminCall::RollBack(call, to) => {
