@@ -353,6 +353,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A crash during a flash drain lost the last writes (L9)](bugs/flash-drain.md)
 - [An outage of ten seconds threw the journal away (L4)](bugs/flash-outage.md)
 - [A purged volume's key stayed although its clone was flattened](bugs/flattening-kept-a-purged-key.md)
+- [On very slow links or disks, a flood stalls steady guests](bugs/floods-stall-guests-on-slow-hardware.md)
 - [A flush in a busy volume dropped a lost block that could still have returned](bugs/flush-past-a-lost-slot.md)
 - [A cell of another cluster was taken for one's own (L8)](bugs/foreign-cell.md)
 - [A named process led the store of another cluster](bugs/foreign-etcd.md)
@@ -555,6 +556,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [While the store was slow, a renamed volume's VM was told that it did not exist (W6)](bugs/renamed-attachment.md)
 - [Added disks stayed out of service after names had changed](bugs/renamed-disks.md)
 - [A renewal under a new authority cut its role off](bugs/renewal-drops-an-authority.md)
+- [Repair on narrow links made sound nodes suspect](bugs/repair-silenced-sound-nodes.md)
 - [After two losses, a full cell refused trims, and withdrew its bound (P20, P5)](bugs/repair-takes-all-room.md)
 - [A gateway filled a slow link with appends that it had given up on (P14, P15)](bugs/repeated-appends.md)
 - [A repeated command acted on a second volume (L10)](bugs/repeated-commands.md)
@@ -616,6 +618,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
 - [On a slow link no shipment ended](bugs/slow-link-carries-nothing.md)
 - [One tenant's slow NVMe writes stop other guests](bugs/slow-nvme-writes-stop-other-guests.md)
+- [A slow repair threw its work away](bugs/slow-repair-began-again.md)
 - [A scrub of a few dozen MiB had not ended after two minutes (H14)](bugs/slow-scrub.md)
 - [Slow shipments held up the others](bugs/slow-shipments-hold-up-others.md)
 - [With a slow store, no attach was confirmed](bugs/slow-store-confirms-no-attach.md)

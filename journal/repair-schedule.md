@@ -40,5 +40,6 @@ The window shrinks while reads spend over half a second in the network, which is
 It does not open wider than the jobs did before, and so changes nothing on a network that keeps up. The simulated link is one queue for all connections, which is harder on heartbeats than a real one. None of this has run on many machines.
 
 The scenario passes with three seeds of four. In the fourth it took as long, but two nodes were suspect for a few seconds late in the repair. Quick answers widen even a window that is not full, which may be the cause.
+The window has since come to [count slots, and to begin small](bugs/repair-silenced-sound-nodes.md).
 
 To keep the bound there, guests would have to give way to repair at their gateways. That was not built.

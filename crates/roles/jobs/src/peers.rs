@@ -18,6 +18,9 @@ use weir_wire::node::{Source, Target};
 
 use crate::window::Window;
 
+/// The timeout of a call that no other could replace. It throws the whole job away, so it is far longer than the slowest disk takes.
+/// A node fails a disk that hangs much sooner, and a frozen node breaks its link.
+pub const LAST_TIMEOUT: Duration = Duration::from_secs(300);
 /// A connection is dropped when a whole period has passed without a job asking for it.
 const SWEEP_PERIOD: Duration = Duration::from_secs(60);
 /// For this long, a node that gave no answer is read from only if there is no better source.

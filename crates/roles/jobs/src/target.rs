@@ -7,12 +7,9 @@ use futures::future::BoxFuture;
 use weir_host::Backoff;
 use weir_wire::node::{JobError, NodeError, Put, Target};
 
-use crate::peers::{Contact, PeerError};
+use crate::peers::{Contact, LAST_TIMEOUT, PeerError};
 use crate::shared::Shared;
 
-/// This timeout is for a node that answers pings while its disk hangs. A frozen node breaks its link much
-/// sooner.
-const TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_secs(3) };
 const MAX_REFUSALS: u32 = 8;
 
@@ -36,9 +33,9 @@ pub async fn put(
     let send = async || match home.filter(|home| target.node.get() == Some(&home.name)) {
         Some(home) => {
             let stored = (home.put)(put.clone(), slots[..].into());
-            shared.host.timeout(TIMEOUT, stored).await.map_err(|_| PeerError::Late)
+            shared.host.timeout(LAST_TIMEOUT, stored).await.map_err(|_| PeerError::Late)
         }
-        None => Ok(shared.peers.call(Contact::of_target(target), &put, slots.clone(), TIMEOUT).await?.0),
+        None => Ok(shared.peers.call(Contact::of_target(target), &put, slots.clone(), LAST_TIMEOUT).await?.0),
     };
     let mut refusals = 0;
     let why = loop {

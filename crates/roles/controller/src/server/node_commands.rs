@@ -21,6 +21,9 @@ use super::leader::Leader;
 const LIMIT: Duration = Duration::from_secs(60);
 /// Work on data gets this much on top, which is about a second for each mebibyte.
 const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
+/// A job that builds pieces gets this many times as long. Several may share a narrow link with guests, and one that is given up
+/// begins again from its first byte.
+const PATIENCE_WITH_BUILDS: u32 = 16;
 
 pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
     let may_leave = match command {
@@ -86,13 +89,18 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         }
         NodeCommand::Build(job, call) => {
             let outcome = match announce(&leader, job).await {
-                Ok(()) => ask(&leader, node, &call, call.source.slots).await,
+                Ok(()) => {
+                    ask_within(&leader, node, &call, PATIENCE_WITH_BUILDS * limit_for(call.source.slots))
+                        .await
+                }
                 Err(error) => Some(Err(error)),
             };
             leader.decide(|state| state.job_ended(job, outcome));
         }
         NodeCommand::DryRun(job, call) => {
-            let outcome = ask(&leader, node, &call, call.build.source.slots).await;
+            let outcome =
+                ask_within(&leader, node, &call, PATIENCE_WITH_BUILDS * limit_for(call.build.source.slots))
+                    .await;
             leader.decide(|state| state.job_checked(job, Evidence::Expected(outcome)));
         }
         NodeCommand::DigestPiece(job, call) => {
@@ -126,6 +134,19 @@ async fn announce(leader: &Rc<Leader>, job: JobId) -> Result<(), JobError> {
 
 /// Returns None if no answer came. The call may have taken effect all the same.
 async fn ask<C: Call>(leader: &Rc<Leader>, node: NodeId, call: &C, slots: u32) -> Option<C::Reply> {
+    ask_within(leader, node, call, limit_for(slots)).await
+}
+
+fn limit_for(slots: u32) -> Duration {
+    LIMIT + LIMIT_PER_SLOT * slots
+}
+
+async fn ask_within<C: Call>(
+    leader: &Rc<Leader>,
+    node: NodeId,
+    call: &C,
+    limit: Duration,
+) -> Option<C::Reply> {
     let pending = leader.with_link(node, |link| link.call(call));
-    leader.host.timeout(LIMIT + LIMIT_PER_SLOT * slots, pending).await.ok()?.ok()
+    leader.host.timeout(limit, pending).await.ok()?.ok()
 }

@@ -8,6 +8,7 @@ mod compared;
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -19,13 +20,12 @@ use weir_wire::node::{Class, CrossCheck, Flow, JobError, MAX_CALL_SLOTS, NodeErr
 use self::choice::{Candidate, PieceState, ReadError};
 use self::compared::ComparedRow;
 use crate::compute::{concat, derive, verified};
-use crate::peers::{Contact, PeerError};
+use crate::peers::{Contact, LAST_TIMEOUT, PeerError};
 use crate::shared::Shared;
+use crate::window::{PLACE_KEPT_FOR, Place};
 
 /// The timeout of a first read, after which another piece is tried.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
-/// The timeout when there is no better piece to try.
-const LAST_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(10), longest: Duration::from_secs(3) };
 /// The job moves on to the next piece after this many slots. It is large because a read that continues the
 /// last one costs no seek.
@@ -130,7 +130,7 @@ impl<'a> Reader<'a> {
             return self.compared_pieces(last, wanted, range).await;
         }
         let scheme = self.source.scheme;
-        self.assemble(wanted, range, |candidates| {
+        self.assemble(wanted, range, true, |candidates| {
             let cross_checked = self
                 .cross_check
                 .and_then(|cross_check| choice::with_cross_check(scheme, cross_check, &candidates));
@@ -143,7 +143,7 @@ impl<'a> Reader<'a> {
 
     /// Like [`Self::pieces`], but reads only the `wanted` pieces themselves.
     pub async fn as_stored(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
-        self.assemble(wanted, range, |candidates| choice::as_stored(wanted, &candidates)).await
+        self.assemble(wanted, range, false, |candidates| choice::as_stored(wanted, &candidates)).await
     }
 
     /// Returns the positions of the pieces that may be read, in the order in which to ask them.
@@ -159,19 +159,24 @@ impl<'a> Reader<'a> {
         Contact::of_piece(self.source, piece).filter(|&node| !self.shared.peers.is_avoided(node))
     }
 
+    /// Unless it `may_choose` other pieces than those that are wanted, it waits for those.
     async fn assemble(
         &self,
         wanted: &[usize],
         mut range: Range<u32>,
+        may_choose: bool,
         choose: impl Fn(Vec<Candidate>) -> Option<Vec<Candidate>>,
     ) -> Result<Vec<Bytes>, JobError> {
         let mut buffered: Vec<Option<Run>> = self.source.pieces.iter().map(|_| None).collect();
         let mut parts = vec![Vec::new(); wanted.len()];
-        let mut last_lost = None;
+        let (mut last_lost, mut step_end) = (None, 0);
         while !range.is_empty() {
             let at = range.start;
+            if at >= step_end {
+                step_end = range.end.min(at.saturating_add(self.step()));
+            }
             // Damage comes in runs, and a node reads all that it is asked for before it names the first bad slot.
-            let asked = if last_lost.is_some_and(|last| last + 1 == at) { at..at + 1 } else { range.clone() };
+            let asked = if last_lost.is_some_and(|last| last + 1 == at) { at..at + 1 } else { at..step_end };
             let candidates = self.candidates(&buffered, &asked);
             if self.is_lost(at, wanted, &candidates) {
                 let mut mark = BytesMut::new();
@@ -183,7 +188,8 @@ impl<'a> Reader<'a> {
             let chosen = choose(candidates).ok_or_else(|| self.why_unreadable(at))?;
             let unread: Vec<&Candidate> = chosen.iter().filter(|candidate| !candidate.buffered).collect();
             if !unread.is_empty() {
-                let runs = join_all(unread.iter().map(|candidate| self.read(candidate, at))).await;
+                let runs =
+                    join_all(unread.iter().map(|candidate| self.read(candidate, at, may_choose))).await;
                 unread.iter().zip(runs).for_each(|(candidate, run)| buffered[candidate.piece] = run);
                 continue;
             }
@@ -202,6 +208,12 @@ impl<'a> Reader<'a> {
             range.start = end;
         }
         Ok(parts.into_iter().map(concat).collect())
+    }
+
+    /// Returns how many slots to ask of a piece at once.
+    fn step(&self) -> u32 {
+        let Shared { host, peers } = self.shared;
+        if self.class == Class::Client { u32::MAX } else { peers.window.step(host.now()) }
     }
 
     /// Returns whether any of these slots is damaged. They are not checked as they arrive, since decoding reads them anyway.
@@ -255,9 +267,9 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads from a candidate, and remembers how that went.
-    async fn read(&self, candidate: &Candidate, at: u32) -> Option<Run> {
+    async fn read(&self, candidate: &Candidate, at: u32, may_choose: bool) -> Option<Run> {
         let asked = at..candidate.reach;
-        let outcome = self.ask(candidate, &asked).await;
+        let outcome = self.ask(candidate, &asked, may_choose).await;
         let state = &mut self.states.borrow_mut()[candidate.piece];
         match outcome {
             Ok(_) => state.failures = 0,
@@ -269,19 +281,22 @@ impl<'a> Reader<'a> {
         outcome.ok().map(|slots| Run { at, slots })
     }
 
-    async fn ask(&self, candidate: &Candidate, range: &Range<u32>) -> Result<Bytes, ReadError> {
+    async fn ask(
+        &self,
+        candidate: &Candidate,
+        range: &Range<u32>,
+        may_choose: bool,
+    ) -> Result<Bytes, ReadError> {
         let Shared { host, peers } = self.shared;
         let (piece, _) = self.source.pieces[candidate.piece];
         let Some(node) = Contact::of_piece(self.source, candidate.piece) else {
             return Err(ReadError::Gone);
         };
         let offered = self.source.pieces.iter().filter(|(_, address)| address.is_some()).count();
+        let has_other = may_choose && offered > self.source.scheme.data_pieces();
         let (limit, if_late) = if candidate.failures == 0 {
             // Giving up on a piece that nothing can replace would only have a busy disk read it twice.
-            (
-                if offered > self.source.scheme.data_pieces() { FIRST_TIMEOUT } else { LAST_TIMEOUT },
-                ReadError::Slow,
-            )
+            (if has_other { FIRST_TIMEOUT } else { LAST_TIMEOUT }, ReadError::Slow)
         } else {
             host.sleep(BACKOFF.after(candidate.failures)).await;
             (LAST_TIMEOUT, ReadError::Silent)
@@ -289,11 +304,19 @@ impl<'a> Reader<'a> {
         let count = range.end - range.start;
         let read =
             Read { piece, at: range.start, count, class: self.class, flow: self.flow, promotion: None };
-        let place = if self.class == Class::Client { None } else { Some(peers.window.enter().await) };
+        let mut place =
+            if self.class == Class::Client { None } else { Some(peers.window.enter(count).await) };
         let sent_at = host.now();
-        let answer = peers.call(node, &read, Bytes::new(), limit).await;
+        let mut answer = pin!(peers.call(node, &read, Bytes::new(), limit));
+        let answer = match host.timeout(PLACE_KEPT_FOR, &mut answer).await {
+            Ok(answer) => answer,
+            Err(_) => {
+                place.iter_mut().for_each(Place::make_way);
+                answer.await
+            }
+        };
         if let (Some(place), Ok((Ok(served), _))) = (place, &answer) {
-            place.leave_after((host.now() - sent_at).saturating_sub(served.took));
+            place.leave_after((host.now() - sent_at).saturating_sub(served.took), host.now());
         }
         match answer {
             Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => Ok(slots),

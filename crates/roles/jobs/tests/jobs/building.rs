@@ -25,9 +25,16 @@ fn any_scheme_becomes_any_other_at_any_length() {
 
 #[test]
 fn a_small_extent_is_one_read() {
-    let cluster = Cluster::holding("3", 256);
+    let cluster = Cluster::holding("3", 256).with_tried_network();
     cluster.encode("4+2").unwrap();
     assert_eq!(cluster.reads().iter().sum::<usize>(), 1);
+}
+
+#[test]
+fn trying_the_network_costs_one_read() {
+    let cluster = Cluster::holding("4+2", 8400);
+    cluster.repair(&[2]).unwrap();
+    assert_eq!(cluster.reads(), [0, 0, 1 + 3, 0, 0, 0]);
 }
 
 #[test]
@@ -39,7 +46,7 @@ fn jobs_spread_their_reads_over_the_copies() {
 
 #[test]
 fn two_lost_pieces_are_decoded_from_one_read_of_each_row() {
-    let mut cluster = Cluster::holding("4+2 in long units", 8400);
+    let mut cluster = Cluster::holding("4+2 in long units", 8400).with_tried_network();
     cluster.lose(1);
     cluster.lose(4);
     cluster.repair(&[4, 1]).unwrap();
@@ -48,7 +55,7 @@ fn two_lost_pieces_are_decoded_from_one_read_of_each_row() {
 
 #[test]
 fn a_drain_copies_the_piece_instead_of_decoding_it() {
-    let cluster = Cluster::holding("4+2", 8400);
+    let cluster = Cluster::holding("4+2", 8400).with_tried_network();
     cluster.repair(&[2]).unwrap();
     assert_eq!(cluster.reads(), [0, 0, 3, 0, 0, 0]);
 }

@@ -88,6 +88,13 @@ impl Cluster {
         cluster
     }
 
+    /// A worker's first read is short, since it has yet to learn what its network carries. This makes that, and does not count it.
+    pub fn with_tried_network(self) -> Self {
+        self.dry_run(&self.request(self.source.scheme, [0]), false).unwrap();
+        (0..self.source.pieces.len()).for_each(|index| self.node(index).reads = 0);
+        self
+    }
+
     pub fn node(&self, index: usize) -> RefMut<'_, FakeNode> {
         self.nodes[index].1.borrow_mut()
     }

@@ -18,7 +18,7 @@ fn two_damaged_copies_make_a_whole_one() {
 
 #[test]
 fn a_ruined_piece_does_not_cost_a_read_for_every_slot() {
-    let cluster = Cluster::holding("4+2", 1024);
+    let cluster = Cluster::holding("4+2", 1024).with_tried_network();
     (0..256).for_each(|at| cluster.damage(1, at));
     cluster.repair(&[1]).unwrap();
     assert_eq!(cluster.reads().iter().sum::<usize>(), 1 + 4);

@@ -6,6 +6,7 @@ mod jitter;
 mod late_nodes;
 mod overload;
 mod pauses;
+mod rebuilds;
 mod reports;
 mod slow_parts;
 mod stalls;

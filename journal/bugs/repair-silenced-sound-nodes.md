@@ -1,0 +1,19 @@
+# Repair on narrow links made sound nodes suspect
+
+**Found** [on 1,000 machines](../scale-runs.md), where up to 20 more nodes were suspect after a rack's loss. The simulator shows the like with 24 nodes on links of 20 Mbit/s that lose a rack of three under a flood.
+Whether the large run had this cause alone is not known.
+
+**How it showed.** Two sound nodes became suspect three times, their jobs were given up, and the cell took 57 s to heal.
+
+**The cause.** [The window on a node's reads](../repair-schedule.md#a-full-network) counted reads, began wide open, and learnt only from answers. So a worker asked for 4 MiB from each of four nodes at once, for each job.
+None came within the first timeout of 3 s. The worker then asked again, while the first answers were still on their way, and its heartbeats waited behind all of them.
+
+**The fix.** The window counts slots, and a job asks each piece for a quarter of it at most. It begins at 512 KiB, and again after 5 s without a read. Each answer shows what the network carries in half a second, so on a fast one the first answer opens it fully.
+A read that has taken 3 s gives up its place, so a disk that hangs keeps nobody from the others. That scene then healed in 21 to 25 s with three seeds, and no sound node was suspect. The test has a heavier flood, under which it takes about 33 s.
+
+**What is left.** The least window is still too much for narrower links. In an idle cell of seven nodes on 8 Mbit/s, a sound node became suspect. On 2 Mbit/s all did, and it had not healed after ten minutes, as without the fix.
+A smaller one was not tried, since repair has only the least window wherever guests keep a link's queue long.
+
+**The cost.** A node's first job after a rest makes one more read of each piece, of 128 KiB. Reads that warm the cache are held to 512 KiB until one has been answered. The main job has not been measured with this.
+
+**The tests,** in `scenarios::slowness::rebuilds`, are `the_repair_of_a_rack_on_very_narrow_links_silences_no_sound_node` and `a_repair_silences_no_node_although_one_whole_read_would_fill_its_link_for_seconds`.
