@@ -249,6 +249,8 @@ pub struct Connection {
     client: String,
     gateway: String,
     is_writer: bool,
+    /// Whether it has yet to be let in. Its attachment is not known until then.
+    is_connecting: bool,
     /// Whether it has come through an attachment.
     is_attached: bool,
     /// The key of its attachment. It is null if there is none, and for a caller that may not change attachments.
@@ -283,11 +285,16 @@ pub async fn list_clients(
         client,
         gateway,
         is_writer,
+        is_connecting: false,
         is_attached: attachment.is_some(),
         attachment: attachment.and_then(key_of),
     };
     Ok(Json(Clients {
-        clients: list.clients.into_iter().map(shown).collect(),
+        clients: list
+            .clients
+            .into_iter()
+            .map(|it| Connection { is_connecting: it.id.is_none(), ..shown(it) })
+            .collect(),
         absent: list.absent.into_iter().map(shown).collect(),
         silent_gateways: list.silent_gateways,
     }))

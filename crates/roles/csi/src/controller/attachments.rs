@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 use tonic::{Code, Status};
 
+use super::absence::{Absence, Clients};
 use super::api::{Session, if_any, is};
 use super::names::{self, PROBE};
 use super::seen::{Attachment, Nvme, Snapshot, Volume};
@@ -23,8 +24,6 @@ const KEY: &str = "csi.";
 const PATHS: usize = 2;
 /// A gateway that is restarted is back within this time.
 const RESTART: Duration = Duration::from_secs(3);
-/// A node that runs tries each of its paths every second, so it is not missing for this long from a gateway that it can reach.
-const GONE_AFTER: Duration = Duration::from_secs(5);
 /// A node that has disconnected may be listed for a moment longer.
 const LINGER: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
@@ -189,14 +188,14 @@ async fn end(weir: &mut Session<'_>, volume: &Volume, key: &str, if_unused: bool
 /// A node that has died says no goodbye, and neither does one that is restarted. Kubernetes detaches such a node only on somebody's
 /// word that it is gone. That word is taken if Weir sees nothing of the node either.
 async fn end_once_left(weir: &mut Session<'_>, volume: &Volume, key: &str) -> Result<()> {
-    let (began, mut missing_since) = (Instant::now(), None);
+    let (began, mut absence) = (Instant::now(), Absence::default());
     loop {
         let attachment = match (end(weir, volume, key, true).await, volume.attachment(key)) {
             (Err(why), Some(attachment)) if is(&why, &["volume_in_use"]) => attachment,
             (outcome, _) => return outcome,
         };
         match check_is_missing(weir, volume, attachment).await {
-            Ok(()) if missing_since.get_or_insert_with(Instant::now).elapsed() >= GONE_AFTER => {
+            Ok(()) if absence.is_long_after_look(Instant::now()) => {
                 tracing::warn!(
                     volume = volume.name,
                     node = attachment.hypervisor,
@@ -206,36 +205,14 @@ async fn end_once_left(weir: &mut Session<'_>, volume: &Volume, key: &str) -> Re
             }
             Ok(()) => {}
             Err(why) if began.elapsed() >= LINGER => return Err(why),
-            Err(_) => missing_since = None,
+            Err(_) => absence = Absence::default(),
         }
         sleep(BETWEEN_LOOKS).await;
     }
 }
 
 async fn check_is_missing(weir: &mut Session<'_>, volume: &Volume, attachment: &Attachment) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Clients {
-        clients: Vec<Client>,
-        silent_gateways: Vec<String>,
-    }
-    #[derive(Deserialize)]
-    struct Client {
-        /// An answer that lacks this must not read as if nobody were connected.
-        #[serde(deserialize_with = "Option::deserialize")]
-        attachment: Option<String>,
-    }
     let running = running_gateways(weir).await?;
-    let Clients { clients, silent_gateways } = weir.get(&volume.same("/clients")).await?;
-    let (name, Attachment { key, hypervisor: node, gateways, .. }) = (&volume.name, attachment);
-    if clients.iter().any(|it| it.attachment == *key) {
-        return Err(Status::failed_precondition(format!(
-            "{node} is still connected to '{name}': stop its pods or the machine, or fence it with `weir volume detach`"
-        )));
-    }
-    if !gateways.iter().any(|it| running.contains(it) && !silent_gateways.contains(it)) {
-        return Err(Status::unavailable(format!(
-            "{node} may still use '{name}', since none of its gateways answers"
-        )));
-    }
-    Ok(())
+    let clients: Clients = weir.get(&volume.same("/clients")).await?;
+    clients.check_lack(&volume.name, attachment, &running)
 }

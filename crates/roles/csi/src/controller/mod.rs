@@ -1,6 +1,7 @@
 //! The controller plugin. It stores nothing and takes no lock, so any call may be repeated, or run beside any other, also in
 //! another process. Each call looks at the volume, and makes a change that Weir refuses if that look is outdated.
 
+mod absence;
 mod api;
 mod attachments;
 mod names;
