@@ -158,7 +158,10 @@ impl Sight<'_> {
         call.targets.iter().try_for_each(|target| {
             self.check_id(target.snapshot)?;
             // After the first try, the volume has another identifier.
-            self.state.volumes().get(target.volume).map_or(Ok(()), |_| self.check_id(target.volume))
+            let Some(volume) = self.state.volumes().get(target.volume) else { return Ok(()) };
+            self.check_id(target.volume)?;
+            let snapshot = self.visible(target.snapshot);
+            snapshot.map_or(Ok(()), |it| self.scope.check_growth(&volume.record.info, it.size_bytes))
         })
     }
 
