@@ -372,6 +372,22 @@ subtest "all of a VM's disks are rolled back, or none" => sub {
     }
 };
 
+subtest "no disk is rolled back if another is open on the VM's node, or is in use and has another VM's number" => sub {
+    for my $vmids ([620, 620], [621, 9999]) {
+        my @disks = map { allocate($_) } @$vmids;
+        $plugin->volume_snapshot($scfg, 'weir', $_, 'fresh') for @disks;
+        ok(works("lab.$disks[0]", 'write -P 6 0 4k'));
+        my $is_open = $vmids->[0] == $vmids->[1];
+        activate($disks[1], 'pve1') if $is_open;
+        local $in_use{pve1} = $is_open ? { $connected{pve1}{"lab.$disks[1]"} => 1 } : {};
+        $plugin->volume_rollback_is_possible($scfg, 'weir', $_, 'fresh', []) for @disks;
+        vanish_from("lab.$disks[1]") if !$is_open;
+        my $refusal = refusal(sub { $plugin->volume_snapshot_rollback($scfg, 'weir', $_, 'fresh') for @disks });
+        like($refusal, $is_open ? qr/in use on this node/ : qr/not said goodbye/);
+        ok(works("lab.$disks[0]", 'read -P 6 0 4k'));
+    }
+};
+
 subtest 'a rollback that has passed its check is not refused for a gateway that was missing then' => sub {
     my ($own, $other) = map { allocate(650) } 1, 2;
     $plugin->volume_snapshot($scfg, 'weir', $_, 'fresh') for $own, $other;

@@ -233,29 +233,26 @@ sub volume_snapshot_delete($class, $scfg, $storeid, $volname, $snapname, @) {
     return undef;
 }
 
-# The checks that have passed for a rollback which has not begun: by its VM and snapshot, and then by volume.
+# The disks that have passed their checks for a rollback which has not begun: by its snapshot, and then by volume. Proxmox
+# gives each VM's rollback a process of its own, and the number in a disk's name need not be that of its VM.
 my %passed;
-
-my sub rollback_of($volname, $snapname) {
-    return (__PACKAGE__->parse_volname($volname))[2] . " $snapname";
-}
 
 # Proxmox asks this of all of a VM's disks before it rolls one back. It stops the VM only afterwards.
 sub volume_rollback_is_possible($class, $scfg, $storeid, $volname, $snapname, @) {
-    my ($rollback, $check) = (rollback_of($volname, $snapname), sub {
-        die "'$volname' has no snapshot '$snapname'\n" if !has_snapshot($scfg, $volname, $snapname);
-        attachments($scfg)->prepare_rollback(get($scfg, $volname), snapshot_of($snapname));
-    });
     # A refusal ends the rollback.
-    my $earlier = delete($passed{$rollback}) // {};
-    $check->();
-    $passed{$rollback} = { %$earlier, name_of($scfg, $volname) => $check };
+    my $earlier = delete($passed{$snapname}) // {};
+    die "'$volname' has no snapshot '$snapname'\n" if !has_snapshot($scfg, $volname, $snapname);
+    attachments($scfg)->prepare_rollback(get($scfg, $volname), snapshot_of($snapname));
+    $passed{$snapname} = { %$earlier, name_of($scfg, $volname) => [$scfg, $volname] };
     return 1;
 }
 
 sub volume_snapshot_rollback($class, $scfg, $storeid, $volname, $snapname, @) {
-    # Stopping the VM may have taken minutes, and lets a drain move its disks.
-    $_->() for values((delete($passed{ rollback_of($volname, $snapname) }) // {})->%*);
+    # Stopping the VM may have taken minutes, and lets a drain move its disks. Whatever still has one open is not the VM.
+    my $disks = delete($passed{$snapname}) // {};
+    for my $disk ($disks->{ name_of($scfg, $volname) } ? values(%$disks) : ()) {
+        attachments($disk->[0])->begin_rollback(get(@$disk), snapshot_of($snapname));
+    }
     my $volume = get($scfg, $volname);
     my $to = { snapshot => snapshot_of($snapname), volume_id => $volume->{id} };
     attachments($scfg)->change_detached($volume, POST => '/rollback', $to);

@@ -154,8 +154,8 @@ sub prepare_rollback($self, $volume, $snapshot) {
     $volume->check_rollback($snapshot, $self->{node});
 }
 
-# Ends all attachments, and then makes a change that needs that. It fails if any node uses the volume.
-sub change_detached($self, $volume, @change) {
+# Ends all attachments, and then takes a step that needs that. It fails if any node uses the volume.
+my sub once_detached($self, $volume, $step) {
     my $turn = PVE::Storage::Custom::Weir::Host::take_turn($volume->{name});
     PVE::Storage::Custom::Weir::Host::drop_claim($volume->{name});
     $volume->settle(sub {
@@ -167,8 +167,17 @@ sub change_detached($self, $volume, @change) {
             return undef;
         }
         PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, undef);
-        return $volume->change(@change);
+        return $step->();
     });
+}
+
+sub change_detached($self, $volume, @change) {
+    once_detached($self, $volume, sub { $volume->change(@change) });
+}
+
+# Does all of a rollback but its last step, and fails if that would.
+sub begin_rollback($self, $volume, $snapshot) {
+    once_detached($self, $volume, sub { $volume->check_rollback($snapshot, $self->{node}); 1 });
 }
 
 # Returns once this node's disk has the size, if the node has the volume.
