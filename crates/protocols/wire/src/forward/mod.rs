@@ -87,6 +87,8 @@ pub struct Forward {
     pub bytes: u32,
     /// Without it, payment is due.
     pub payment: Added<11, Payment>,
+    /// No guest is waiting for this read.
+    pub is_background: Added<12, ()>,
 }
 
 /// What a request owes its volume's caps.

@@ -36,7 +36,7 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
             // After this answer a gateway of any release pauses, and sends the request again.
             let Some(taken) = room.take(&call) else { return responder.reply(Err(ForwardError::NotOwner)) };
             let client = clients.get(call.volume, call.writer.fencing_token);
-            let caller = client.caller(responder.caller_presence());
+            let caller = client.caller(responder.caller_presence(), call.is_background.get().is_some());
             let is_known = dispatcher.placements.borrow().contains_key(&call.volume);
             let answer = dispatcher.call(call.volume, move |shard: Rc<Shard>| {
                 shard.routes.clone().answer_forwarded(call, payload.freeze(), Rc::new(caller))

@@ -34,6 +34,7 @@ pub struct RemoteClient {
 pub struct RemoteCaller {
     has_cancelled: Arc<AtomicBool>,
     gateway: Presence,
+    is_background: bool,
 }
 
 impl RemoteClients {
@@ -67,8 +68,8 @@ impl RemoteClients {
 }
 
 impl RemoteClient {
-    pub fn caller(&self, gateway: Presence) -> RemoteCaller {
-        RemoteCaller { has_cancelled: self.has_cancelled.clone(), gateway }
+    pub fn caller(&self, gateway: Presence, is_background: bool) -> RemoteCaller {
+        RemoteCaller { has_cancelled: self.has_cancelled.clone(), gateway, is_background }
     }
 }
 
@@ -81,5 +82,9 @@ impl Drop for RemoteClient {
 impl Caller for RemoteCaller {
     fn has_hung_up(&self) -> bool {
         self.has_cancelled.load(Ordering::SeqCst) || self.gateway.is_gone()
+    }
+
+    fn is_background(&self) -> bool {
+        self.is_background
     }
 }
