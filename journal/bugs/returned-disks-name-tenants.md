@@ -11,10 +11,13 @@ Zeroing when the copy moves was not built. The recorder answers no call meanwhil
 
 **The test** is `flash_that_has_been_drained_and_removed_shows_no_copy_that_it_has_ever_had`, among the node's tests.
 
+## Spindles
+
+A spindle has the copy while its node has no flash, and gave those pages back as they were. By the time of its removal nobody knew which they had been.
+A task now zeroes them in the background before they are freed, up to 1 GiB. They have left the room by then, so a copy that comes back gets others. They count as used, so a drain waits for them.
+The test is `a_spindle_that_has_been_drained_and_removed_shows_no_copy`.
+
 ## What is open
 
-A spindle has the copy while its node has no flash, and gives those pages back as they are. By the time of its removal nobody knows which they were. They should be zeroed before they are freed, by a task that does not hold up the recorder.
-`a_spindle_that_has_been_drained_and_removed_shows_no_copy` is expected to fail.
-
-Flash keeps the names too if it has failed, if it leaves with its whole node, or if the node stops between the removal and the zeroing. If the zeroing fails, only the node's log says so. A device may also keep overwritten bytes where no read reaches them.
+A disk keeps the names if it has failed, if it leaves with its whole node, or if the node stops before the zeroing has ended. So does a spindle whose copy left it under an earlier release. If the zeroing fails, only the node's log says so. A device may also keep overwritten bytes where no read reaches them.
 Encrypting the whole copy would end all of these, and needs a new format.

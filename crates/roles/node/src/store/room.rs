@@ -46,10 +46,15 @@ pub(super) async fn wipe_room_on_flash(disk: &Disk) -> io::Result<()> {
         return Ok(());
     };
     let end = flash.cache_end();
-    for start in (end - bytes.min(MAX_WIPED_BYTES)..end).step_by(MIB as usize) {
-        device.write(Class::Client, start, vec![zeros(MIB.min(end - start) as usize)]).await?;
-    }
+    write_zeros(device, Class::Client, end - bytes.min(MAX_WIPED_BYTES)..end).await?;
     device.sync(Class::Client).await
+}
+
+async fn write_zeros(device: &Device, class: Class, bytes: Range<u64>) -> io::Result<()> {
+    for start in bytes.clone().step_by(MIB as usize) {
+        device.write(class, start, vec![zeros(MIB.min(bytes.end - start) as usize)]).await?;
+    }
+    Ok(())
 }
 
 impl Store {
@@ -127,15 +132,28 @@ impl Room {
         if self.is_on_flash() { Ok(()) } else { self.store.checkpoint(&self.disk, Class::Client).await }
     }
 
-    /// Gives a spindle's pages back.
+    /// Gives a spindle's pages back, once they have been zeroed in the background. A drain waits for that.
     pub async fn give_up(&self) {
         if !self.is_on_flash() && self.is_writable() && self.knows_its_free_pages() {
-            let mut pages = DeferredFrees::default();
+            let (mut pages, places) = (DeferredFrees::default(), self.on_spindle(0..MAX_WIPED_BYTES));
             self.store.catalog.borrow_mut().delete_room(self.disk.id, &mut pages);
             // If this fails, the deletion is still saved before any record that could name the same pages.
             let _ = self.store.commit().await;
-            self.store.catalog.borrow_mut().release(pages);
+            let room = self.clone();
+            self.store.spawn(async move {
+                if let Err(error) = room.wipe(places).await {
+                    tracing::warn!(disk = room.path(), %error, "the disk may still have names from the metadata");
+                }
+                room.store.catalog.borrow_mut().release(pages);
+            });
         }
+    }
+
+    async fn wipe(&self, places: Vec<Range<u64>>) -> io::Result<()> {
+        for place in places {
+            write_zeros(self.for_writing()?, Class::Background, place).await?;
+        }
+        self.disk.sync(self.disk.permit()?, Class::Background).await
     }
 
     /// Reads pages of one block.
@@ -183,10 +201,13 @@ impl Room {
             let start = flash.cache_end() - (block + 1) * BLOCK_BYTES + bytes.start % BLOCK_BYTES;
             return Ok(Vec::from_iter(Some(start..start + (bytes.end - bytes.start))));
         }
-        let first =
-            self.disk.spindle_geometry().expect("a room that is not empty has a device").page_offset(0);
+        Ok(self.on_spindle(bytes))
+    }
+
+    fn on_spindle(&self, bytes: Range<u64>) -> Vec<Range<u64>> {
+        let Some(first) = self.disk.spindle_geometry().map(|it| it.page_offset(0)) else { return Vec::new() };
         let catalog = self.store.catalog.borrow();
         let places = crate::catalog::locate(catalog.room_on(self.disk.id), bytes);
-        Ok(places.map(|place| first + place.start..first + place.end).collect())
+        places.map(|place| first + place.start..first + place.end).collect()
     }
 }

@@ -242,7 +242,6 @@ fn flash_that_has_been_drained_and_removed_shows_no_copy_that_it_has_ever_had() 
 }
 
 #[test]
-#[should_panic(expected = "the removed spindle has names")]
 fn a_spindle_that_has_been_drained_and_removed_shows_no_copy() {
     let rig = without_flash(1);
     record(&rig, 1, 0..20 * KIB, 1).unwrap();
