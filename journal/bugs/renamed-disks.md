@@ -35,6 +35,8 @@ The test is `flagged_and_added_disks_that_swap_their_names_in_a_blackout_are_fou
 
 An ousted member now also gets the added path that its successor has left, which the list keeps. The test is `a_late_disk_that_has_swapped_names_with_an_added_one_is_found_after_a_restart`.
 
-Other vacated paths are kept only in memory. If the disk there is late, and the node restarts before it comes, it needs `weir disk add`.
-A member has one path in the list, and the late disk may as well come to its own, so a fix needs a new format. `a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart` is expected to fail.
-So do the other added disks if a name shifts into the flags before this release has marked the list.
+Other vacated paths were kept only in memory. If the disk there was late, and the node restarted before it came, it needed `weir disk add`.
+A member has one path in the list, and the late disk may as well come to its own. So from version 12 on the membership has those paths too, until a start finds no member absent, or finds one withdrawn.
+The test is `a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart`.
+
+The other added disks still need that command if a name shifts into the flags before release 0.4.0 has marked the list.

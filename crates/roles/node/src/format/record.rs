@@ -110,6 +110,8 @@ pub struct Membership {
     pub has_secret: Added<9, ()>,
     /// The open pieces that were given up with a spindle, until they are sealed or deleted. No incarnation is intact for them.
     pub lost_pieces: Added<11, Vec<PieceId>>,
+    /// The added paths that members have left while another was absent, which may yet come to one. Each says whether it had flash.
+    pub vacated_paths: Added<12, Vec<(String, bool)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

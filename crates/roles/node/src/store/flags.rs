@@ -79,7 +79,11 @@ impl Store {
     }
 
     pub fn vacated_paths(&self) -> Vec<(String, Tier)> {
-        self.disks.borrow().iter().filter_map(|disk| Some((disk.vacated_path.clone()?, disk.tier))).collect()
+        let (disks, membership) = (self.disks.borrow(), self.membership.borrow());
+        let saved = membership.vacated_paths.get().into_iter().flatten();
+        let saved =
+            saved.map(|(path, is_flash)| (path.clone(), if *is_flash { Tier::Flash } else { Tier::Slow }));
+        disks.iter().filter_map(|disk| Some((disk.vacated_path.clone()?, disk.tier))).chain(saved).collect()
     }
 
     /// Notes whether the path of a missing disk leads to one that is neither blank nor the node's.

@@ -300,9 +300,7 @@ fn a_late_disk_is_found_under_another_name_while_a_blank_one_has_its_own() {
     assert_eq!(whole_pieces(&rig), [0, 1, 2]);
 }
 
-/// No list has a place for the path that the added disk has left.
 #[test]
-#[should_panic(expected = "the late disk is not found after 2 starts")]
 fn a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart() {
     for starts in [1, 2] {
         let (mut rig, added, free) = (Rig::small(1), "slow/added", "slow/free");

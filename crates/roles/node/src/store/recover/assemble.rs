@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use futures::future::join_all;
+use weir_core::compat::Added;
 use weir_core::{DiskId, Incarnation};
 use weir_device::{Device, Tier};
 use weir_host::Host;
@@ -165,6 +166,7 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: &Opening) -> R
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
     let mut vacated = opening.flags.vacated(&disk_set.membership.members, &disk_set.disks, &withdrawn);
+    disk_set.remember_vacated(&vacated, !withdrawn.is_empty());
     disk_set.update_members(host, unusable);
     disk_set.rename_ousted_members(&vacated, &withdrawn);
     for disk in &mut disk_set.disks {
@@ -300,6 +302,23 @@ impl DiskSet {
             return Err((device, error));
         }
         Ok(())
+    }
+
+    /// The list is about to lose those paths, and the absent member may come only after another start.
+    fn remember_vacated(&mut self, vacated: &BTreeMap<DeviceId, String>, has_withdrawn_any: bool) {
+        let (version, members) =
+            (self.metadata_versions().metadata_versions.cluster_version, &self.membership.members);
+        let new = members.iter().filter_map(|it| Some((vacated.get(&it.device)?.clone(), it.is_flash)));
+        // A copy of the node has other flags, and must not look among its original's disks.
+        let earlier =
+            self.membership.vacated_paths.get().filter(|_| !has_withdrawn_any).into_iter().flatten().cloned();
+        let is_free = |(path, _): &(String, bool)| self.disks.iter().all(|disk| disk.path != *path);
+        let paths = Vec::from_iter(new.chain(earlier).filter(is_free).take(members.len()));
+        let is_any_absent = members.iter().any(|it| self.disks.iter().all(|disk| disk.id != it.device));
+        self.membership.vacated_paths = match is_any_absent && !paths.is_empty() {
+            true => Added::if_switched_on(version, paths),
+            false => Added::default(),
+        };
     }
 
     /// Commands know a disk by its path. So an absent member whose path has gone to another gets a name of its own.
