@@ -51,8 +51,7 @@ restarted, and 63% after a rollback. Only an owner that saw the class change too
 
 It takes one round of a node's heartbeats, at 640 pieces a second. Lapsing remains for a dead slot in a live piece, whose invalidation was lost.
 
-The same check found that a clone keeps the marks of template blocks which it has overwritten, since their pieces stay in its lineage. That is open. To drop such a slot would make every other clone miss it, so it needs a call that takes only the mark.
-Even that would expose a sibling's slot until that sibling's next round, up to 15 minutes later, since marks are not counted. An expected failure shows it.
+The same check found that a clone keeps the marks of template blocks which it has overwritten, since their pieces stay in its lineage. [A sweep](bugs/always-on-flash-falls-to-spindles.md#its-own-snapshots) now releases those.
 
 ## Outside checks
 

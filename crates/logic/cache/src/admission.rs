@@ -24,6 +24,8 @@ const REWARMED_MARGIN: Level = 3 * TICKS_PER_HALF_LIFE / 4;
 
 /// A kept run lapses once this many periods have begun since it was last asked for.
 const PERIODS_KEPT: u32 = 4;
+/// A run is made this old when it is doubted. That still leaves a whole period in which to ask for it.
+pub const PERIODS_OF_DOUBT: u32 = 2;
 const KEPT_LEVEL: Level = Level::MAX;
 
 /// Slots that are offered to the cache, by the reason why.
@@ -91,6 +93,10 @@ impl Candidate {
 
 pub fn is_kept(run: &Run, period: u32) -> bool {
     run.origin == Origin::Kept && run.priority.periods_before(period) < PERIODS_KEPT
+}
+
+pub fn is_doubted(run: &Run, period: u32) -> bool {
+    run.origin == Origin::Kept && run.priority.periods_before(period) >= PERIODS_OF_DOUBT
 }
 
 /// The rules as they stand at one moment.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use rand::rngs::SmallRng;
 use weir_core::{Heat, PieceId, Promotion};
 
-use crate::admission::{Candidate, Rules, is_kept};
+use crate::admission::{Candidate, PERIODS_OF_DOUBT, Rules, is_doubted, is_kept};
 use crate::index::{Index, Runs};
 use crate::priority::{self, Clock, LOWEST_LEVEL, Priority, TICKS_PER_HALF_LIFE};
 use crate::probes::{Probes, VICTIM_PROBES_PER_TICK};
@@ -152,9 +152,36 @@ impl Cache {
 
     /// Keeps those of the slots that are cached from being evicted, for some periods, and returns the others.
     pub fn keep(&mut self, piece: PieceId, slots: Range<u32>) -> Vec<Range<u32>> {
+        // One live slot must not keep the dead ones of its run.
+        for at in [slots.start, slots.end] {
+            if self.find(piece, at..at + 1).iter().any(|run| is_doubted(run, self.period)) {
+                self.index.split(piece, at, Origin::Kept);
+            }
+        }
         let kept = (Origin::Kept, Priority::of_period(self.period));
         self.index.update(piece, slots.clone(), |run| (run.origin, run.priority) = kept);
         self.missing(piece, &[slots]).into_vec()
+    }
+
+    /// Notes that nobody may need a piece's kept slots. They stay kept, and to ask for one ends its doubt.
+    pub fn doubt(&mut self, piece: PieceId) {
+        let period = self.period;
+        self.index.update(piece, 0..u32::MAX, |run| {
+            if run.origin == Origin::Kept && !is_doubted(run, period) {
+                run.priority = Priority::of_period(period.wrapping_sub(PERIODS_OF_DOUBT));
+            }
+        });
+    }
+
+    /// Makes those that are still doubted the first to be evicted.
+    pub fn release_doubted(&mut self, piece: PieceId) {
+        let lowest = Priority::new(LOWEST_LEVEL, self.clock.now);
+        self.index.update(piece, 0..u32::MAX, |run| {
+            if is_doubted(run, self.period) {
+                (run.origin, run.priority) = (Origin::Read, lowest);
+                self.victims.demote(*run);
+            }
+        });
     }
 
     /// Call this once in each [`weir_core::FlashClass::RENEWED_WITHIN`].

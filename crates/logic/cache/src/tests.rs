@@ -268,6 +268,24 @@ fn kept_slots_evict_the_hottest_and_are_evicted_by_nothing_until_nobody_asks_for
 }
 
 #[test]
+fn doubted_slots_stay_until_their_release_which_spares_exactly_those_that_have_been_asked_for() {
+    let (mut cache, mut next) = (full_of(Heat::KEPT, 100), 0);
+    let mut left_after_rivals = |cache: &mut Cache| {
+        for granule in next..next + 1000 {
+            (0..2).for_each(|_| _ = read_with(cache, PieceId(2), granule, Heat::HOTTEST));
+        }
+        next += 1000;
+        cache.count_pieces(PIECE).next().filter(|it| it.0 == PIECE).map_or(0, |it| it.1)
+    };
+    cache.doubt(PIECE);
+    cache.begin_period();
+    assert_eq!(left_after_rivals(&mut cache), 100 * GRANULE);
+    (0..100).map(|granule| granule * GRANULE + 3).for_each(|slot| _ = cache.keep(PIECE, slot..slot + 2));
+    cache.release_doubted(PIECE);
+    assert_eq!(left_after_rivals(&mut cache), 200);
+}
+
+#[test]
 fn a_group_of_granules_seems_no_hotter_than_its_granules_once_a_node_could_not_count_so_high() {
     let (mut locality, mut counts, volume) =
         (Locality::default(), ReadCounts::new(1 << 20), VolumeId::default());

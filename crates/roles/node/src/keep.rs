@@ -17,7 +17,10 @@ const READS_AT_ONCE: usize = 2;
 type Slots = (PieceId, Range<u32>);
 
 impl Node {
-    pub(crate) async fn keep(&self, Keep { class, flow, ranges, .. }: Keep) -> Result<Vec<Slots>, NodeError> {
+    pub(crate) async fn keep(
+        &self,
+        Keep { class, flow, ranges, keeper, .. }: Keep,
+    ) -> Result<Vec<Slots>, NodeError> {
         let is_valid = ranges.iter().all(|(_, slots)| !slots.is_empty() && slots.end <= MAX_STORED_SLOTS);
         if !is_valid || ranges.iter().map(|(_, slots)| slots.len()).sum::<usize>() > Keep::MAX_SLOTS as usize
         {
@@ -25,6 +28,7 @@ impl Node {
         }
         let (store, mut missing) = (self.store(), Vec::new());
         for (piece, Range { start, end }) in ranges {
+            keeper.get().inspect(|&&keeper| self.cache.note_keeper(piece, keeper));
             let journaled = store.destaged_slots(piece).map_or(end, |destaged| destaged.clamp(start, end));
             self.cache.note_journaled(piece, journaled, (journaled..end).map(|_| Heat::KEPT));
             missing.extend(self.cache.keep(piece, start..journaled).into_iter().map(|slots| (piece, slots)));

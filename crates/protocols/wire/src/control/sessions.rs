@@ -278,6 +278,8 @@ pub struct NodeView {
     pub spindles: Added<10, u32>,
     /// An operator has said that logs go on without the node's pieces below this one, for as long as those are silent.
     pub excused_below: Added<11, PieceId>,
+    /// The node caches nothing, so others keep its part of the volumes that are always on flash.
+    pub lacks_flash: Added<12, ()>,
 }
 
 /// How much room the cell has.

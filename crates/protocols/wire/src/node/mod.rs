@@ -38,6 +38,7 @@ weir_rpc::service! {
         115: Demote by Gateway => (),
         116: Keep by Gateway => Result<Vec<(PieceId, Range<u32>)>, NodeError>,
         117: NoteAcknowledged by Gateway => (),
+        4850: Sweep by Gateway => (),
         120: Inventory by Controller => Result<PieceList, NodeError>,
         121: SealAndDelete by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -320,10 +321,34 @@ pub struct Keep {
     pub flow: Flow,
     /// They have no more than [`Keep::MAX_SLOTS`] together.
     pub ranges: Vec<(PieceId, Range<u32>)>,
+    pub keeper: Added<12, Keeper>,
 }
 
 impl Keep {
     pub const MAX_SLOTS: u32 = MAX_CALL_SLOTS;
+}
+
+/// Tells apart the volumes that keep slots of one piece. It is a checksum of the name, which outlasts a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keeper(pub u32);
+
+/// Finds the kept slots of these pieces that their volume no longer has. Its owner asks for all others between the two steps.
+///
+/// The node passes over a piece of which another volume keeps slots.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sweep {
+    pub gate: Gate<12>,
+    pub keeper: Keeper,
+    pub step: SweepStep,
+    pub pieces: Vec<PieceId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SweepStep {
+    /// The slots stay kept for now.
+    Doubt,
+    /// Those that have not been asked for since are the first to be evicted.
+    Release,
 }
 
 /// A reader is likely to want these slots next. The node may bring them to flash.

@@ -49,6 +49,11 @@ impl NodeDisks {
         let listed = record.disk_list.get().map(|list| list.disks.clone()).unwrap_or_default();
         Self { listed, ..Self::default() }
     }
+
+    pub(super) fn lacks_flash(&self) -> bool {
+        let caches = |disk: &DiskReport| disk.tier == Tier::Flash && disk.state == DiskState::Active;
+        !self.reports.is_empty() && !self.reports.iter().any(caches)
+    }
 }
 
 /// What a heartbeat has shown to be new about a node's disks.
@@ -89,7 +94,7 @@ impl Membership {
         let standing = |node: &Node| {
             (node.takes_pieces(), node.takes_repairs(), node.counts_as_room(), node.usable_bytes())
         };
-        let before = standing(node);
+        let (before, lacked_flash) = (standing(node), node.disks.lacks_flash());
         let errors: Vec<_> = disks
             .each
             .iter()
@@ -103,6 +108,7 @@ impl Membership {
         node.disks.lacks_journal = disks.lacks_journal.get() == Some(&true);
         node.disks.astray = disks.astray.get().cloned().unwrap_or_default();
         node.disks.strangers = disks.strangers.get().cloned().unwrap_or_default();
+        self.version += u64::from(self[id].disks.lacks_flash() != lacked_flash);
         self.update_disk_list(cx, id, disks.list_changes.get().copied());
 
         let node = self.node_mut(id);

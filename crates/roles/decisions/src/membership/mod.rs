@@ -33,7 +33,7 @@ pub use last_copies::GivenUp;
 pub use rejoin::Rejoining;
 pub use retire::Withdrawal;
 use rustc_hash::FxHashMap;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Availability, NodeSpec};
@@ -270,7 +270,7 @@ impl Membership {
             .ok_or_else(|| refusal!(NoSuchNode, "there is no node '{name}'").node(name))
     }
 
-    pub fn views(&self) -> Vec<NodeView> {
+    pub fn views(&self, version: ClusterVersion) -> Vec<NodeView> {
         let view = |(id, node): (NodeId, &Node)| NodeView {
             id,
             name: node.name().into(),
@@ -284,6 +284,10 @@ impl Membership {
             is_reported_late: Added::always(node.is_reported_late()),
             spindles: Added::always(node.record.profile.spindles),
             excused_below: node.record.excused_below,
+            lacks_flash: match node.disks.lacks_flash() {
+                true => Added::if_switched_on(version, ()),
+                false => Added::default(),
+            },
         };
         self.iter().map(view).collect()
     }

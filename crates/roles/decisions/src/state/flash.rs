@@ -19,7 +19,7 @@ use weir_core::{ExtentId, ExtentSpan, FlashClass, NodeId, PieceId, SessionId, Vo
 use weir_host::Instant;
 use weir_wire::control::{CachedPieces, FlashProgress, Notification};
 use weir_wire::types::{NodeState, VolumeInfo};
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;
 use crate::extents::anchor_of;
@@ -30,6 +30,7 @@ const CACHE_SHARE: f64 = 5.0 / 6.0;
 /// A volume takes this much flash for each of its bytes, with its map, its indexes and the outputs of its merges.
 const FLASH_PER_BYTE: f64 = 17.0 / 16.0;
 const PROGRESS_BELIEVED_FOR: Duration = Duration::from_secs(3);
+const STUCK_AFTER: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each gateway in turn is asked to adopt a volume for this long.
 const TURN: Duration = Duration::from_secs(10);
@@ -45,6 +46,8 @@ pub(super) struct FlashUse {
     /// The sums of the nodes' last whole rounds, by the version that keeps the extent.
     cached_bytes: ByVolume,
     progress: BTreeMap<VolumeId, (Instant, FlashProgress)>,
+    /// The least that each volume has had left to do since it last had nothing, and when it got there.
+    least_left: BTreeMap<VolumeId, (u64, Instant)>,
     next_look: Instant,
     /// The last volume for which an owner was asked, if others had to wait.
     asked_until: Option<VolumeId>,
@@ -201,7 +204,30 @@ impl ControllerState {
     pub(super) fn note_flash_progress(&mut self, session: SessionId, progress: FlashProgress) {
         if self.volumes.owner_of(&self.sessions, progress.volume) == Some(session) {
             self.flash.progress.insert(progress.volume, (self.cx.now, progress));
+            let latest = (progress.left_bytes, self.cx.now);
+            self.flash
+                .least_left
+                .entry(progress.volume)
+                .and_modify(|it| *it = latest.min(*it))
+                .or_insert(latest);
+            if progress.left_bytes == 0 {
+                self.flash.least_left.remove(&progress.volume);
+            }
         }
+    }
+
+    pub(super) fn off_flash_warning(&self) -> Option<Warning> {
+        let stuck =
+            self.flash.least_left.iter().filter(|(_, (_, since))| self.cx.now - *since >= STUCK_AFTER);
+        let stuck = stuck.filter_map(|(&id, _)| Some(&self.volumes.get(id)?.record.info));
+        let mut stuck = stuck.filter(|info| info.flash_class() == FlashClass::Always);
+        let (name, others) = (&stuck.next()?.name, stuck.count());
+        let more = if others == 0 { String::new() } else { format!(", and so it is with {others} more") };
+        let warning = warning!(
+            VolumeOffFlash,
+            "Volume '{name}' should be always on flash, but a part of it is read from spindles{more}. Mend or add flash."
+        );
+        Some(warning.volume(name))
     }
 
     fn reported_left_bytes(&self, info: &VolumeInfo) -> Option<u64> {
@@ -257,6 +283,7 @@ impl ControllerState {
         }
         self.flash.next_look = now + LOOK_EVERY;
         self.flash.progress.retain(|_, (at, _)| now - *at < PROGRESS_BELIEVED_FOR);
+        self.flash.least_left.retain(|id, _| self.flash.progress.contains_key(id));
         let is_gone =
             |id: &NodeId| !self.nodes.iter().any(|(it, node)| it == *id && node.state != NodeState::Lost);
         for node in Vec::from_iter(self.flash.by_node.keys().copied().filter(is_gone)) {

@@ -142,7 +142,7 @@ impl ControllerState {
             cursor: next,
             settings: self.space.settings(),
             space,
-            nodes: (!knows_nodes).then(|| self.nodes.views()),
+            nodes: (!knows_nodes).then(|| self.nodes.views(self.cluster_version())),
             recorders: Added::always(self.recording().roster().cloned()),
             credit: held_credit.map(|held| self.credit_news(session, held)),
             notifications,

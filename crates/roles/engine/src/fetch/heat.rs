@@ -93,12 +93,15 @@ impl ExtentReader {
         }
         let Some((extent, place)) = self.find_place(dead) else { return };
         let Some(preferred) = preferred_piece(&extent, place, 0, self.nodes()) else { return };
-        let mut node = preferred.node;
-        if let (Scheme::Stripe(_), true) = (extent.layout.scheme(), node.is_read_around()) {
-            let substitute = self.peer_places(&extent.layout, preferred.index, preferred.at)[0];
-            node = self.nodes().get(extent.layout.pieces()[substitute].node);
+        let (mut node, mut piece) = (preferred.node, preferred.piece);
+        let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
+        if is_stripe && node.is_read_around() || self.cannot_keep(&node) {
+            let substitute =
+                extent.layout.pieces()[self.peer_places(&extent.layout, preferred.index, preferred.at)[0]];
+            (node, piece) =
+                (self.nodes().get(substitute.node), if is_stripe { piece } else { substitute.id });
         }
-        node.invalidate(preferred.piece, preferred.at, listening);
+        node.invalidate(piece, preferred.at, listening);
     }
 
     /// Returns the heat of each slot of an extent, as reported by the nodes that it is read from. The result may be

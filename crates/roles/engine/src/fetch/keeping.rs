@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use weir_core::compat::Gate;
-use weir_core::{Heat, NodeId, Piece, PieceId, Scheme};
-use weir_wire::node::{Class, Demote, Flow, Invalidate, Keep};
+use weir_core::compat::{Added, Gate};
+use weir_core::{ExtentNumber, FlashClass, Heat, Layout, NodeId, Piece, PieceId, Scheme, checksum};
+use weir_wire::node::{Class, Demote, Flow, Invalidate, Keep, Keeper, Sweep, SweepStep};
 
 use super::preferred::usual_piece;
-use super::{ExtentReader, Stretch, Wanted};
+use super::{ExtentReader, PieceRead, Stretch, Wanted};
 use crate::cell::{Lane, Node};
-use crate::extents::Location;
+use crate::extents::{ExtentLayout, Location};
 
 const PIECES_PER_CALL: usize = 64;
 
@@ -52,12 +52,38 @@ impl ExtentReader {
         join_all(calls).await.iter().all(|&it| it == Some(true)) && is_whole
     }
 
+    /// Whether a node cannot keep its part of the volume on flash, although it can be read.
+    pub(super) fn cannot_keep(&self, node: &Node) -> bool {
+        node.lacks_flash() && self.ownership.limits.flash_class() == FlashClass::Always
+    }
+
+    /// Returns the place of the piece whose node keeps slot `at` of the one at `place` for it, if its own node cannot.
+    pub(super) fn stand_in_for(&self, layout: &Layout, place: usize, at: u32) -> Option<usize> {
+        let node_at = |place: usize| self.nodes().get(layout.pieces()[place].node);
+        self.cannot_keep(&node_at(place)).then_some(())?;
+        let peer = *self.peer_places(layout, place, at).first()?;
+        (!node_at(peer).lacks_flash() && !node_at(peer).is_read_around()).then_some(peer)
+    }
+
+    /// Whether a guest's read is answered from the flash of such a node.
+    pub(super) fn reads_from_stand_in(
+        &self,
+        first: Location,
+        PieceRead { index, node, read, .. }: &PieceRead,
+    ) -> bool {
+        let has_one = |extent: ExtentLayout| self.stand_in_for(&extent.layout, *index, read.at).is_some();
+        read.promotion.is_some()
+            && self.cannot_keep(node)
+            && !self.nodes().are_overloaded()
+            && self.extents.get(first.extent()).is_some_and(has_one)
+    }
+
     /// Returns the node that is to have a slot on flash, and whether it stands in for another.
     fn keeper_of(&self, location: Location) -> Option<((NodeId, bool), Kept)> {
         let (extent, place) = self.find_place(location)?;
         let usual = usual_piece(&extent, place, self.nodes())?;
         let kept = Kept { piece: usual.piece, at: usual.at, location, decoded_for: None };
-        if !usual.node.is_away() {
+        if !usual.node.is_away() && self.stand_in_for(&extent.layout, usual.index, usual.at).is_none() {
             return Some(((usual.node.id, false), kept));
         }
         let other =
@@ -82,8 +108,9 @@ impl ExtentReader {
         let rows = kept.chunk_by(|one, next| (one.piece, one.at + 1) == (next.piece, next.at));
         let ranges = rows.map(|row| (row[0].piece, row[0].at..row[0].at + row.len() as u32)).collect();
         let class = if is_urgent { Class::Client } else { Class::Warming };
-        let call =
-            Keep { gate, class, flow: Flow { is_quiet: false, ..self.ownership.flow_of_reads() }, ranges };
+        let flow = Flow { is_quiet: false, ..self.ownership.flow_of_reads() };
+        let keeper = Added::if_switched_on(self.ownership.cell.settings().cluster_version, self.keeper());
+        let call = Keep { gate, class, flow, ranges, keeper };
         let missing = node.while_responsive(node.call_in(Lane::Bulk, &call)).await?.ok()?.0.ok()?;
         let mut stretches = Vec::new();
         for (piece, Range { start, end }) in &missing {
@@ -102,6 +129,21 @@ impl ExtentReader {
         Some(missing.is_empty())
     }
 
+    fn keeper(&self) -> Keeper {
+        Keeper(checksum(self.ownership.info.name.as_bytes()))
+    }
+
+    /// Takes one step of a [`Sweep`] on all nodes. What one of them misses is left to lapse.
+    pub async fn sweep(&self, gate: Gate<12>, step: SweepStep) {
+        let calls = self.pieces_of(|_| true).into_iter().map(async |(node, pieces)| {
+            node.while_responsive(
+                node.call_in(Lane::Bulk, &Sweep { gate, keeper: self.keeper(), step, pieces }),
+            )
+            .await
+        });
+        join_all(calls).await;
+    }
+
     /// Lets nodes evict what they were asked to keep, and what is now read from others. Other clones may need a template's.
     pub fn release_former_keepers(&self) {
         let (mut keepers, mut by_node) = (self.keepers.borrow_mut(), BTreeMap::<_, Vec<_>>::new());
@@ -109,8 +151,9 @@ impl ExtentReader {
             let Some(extent) = self.extents.get(number).filter(|_| !self.extents.is_template(number)) else {
                 return false;
             };
+            let is_replaced = |node: Rc<Node>| node.is_away() || self.cannot_keep(&node);
             let is_asked =
-                |usual: &Piece| match (self.nodes().get(usual.node).is_away(), extent.layout.scheme()) {
+                |usual: &Piece| match (is_replaced(self.nodes().get(usual.node)), extent.layout.scheme()) {
                     (false, _) => (usual.node, usual.id) == (node, piece),
                     (true, Scheme::Copies(_)) => true,
                     (true, Scheme::Stripe(_)) => usual.id == piece,
@@ -127,7 +170,7 @@ impl ExtentReader {
     /// Takes the volume's slots off flash, and returns whether any may have been there.
     pub async fn clear_flash(&self) -> bool {
         let mut had_any = false;
-        for (node, pieces) in self.own_pieces() {
+        for (node, pieces) in self.pieces_of(|number| !self.extents.is_template(number)) {
             let call = Invalidate { ranges: pieces.into_iter().map(|piece| (piece, 0..u32::MAX)).collect() };
             had_any |= match node.while_responsive(node.call(&call)).await {
                 Some(Ok((heats, _))) => heats.iter().any(|&heat| heat > Heat::COLD),
@@ -137,19 +180,17 @@ impl ExtentReader {
         had_any
     }
 
-    /// Lists the pieces of all extents but a template's, with the nodes that hold them or have been asked to keep them.
-    fn own_pieces(&self) -> Vec<(Rc<Node>, Vec<PieceId>)> {
+    /// Lists the pieces of the extents that are meant, with the nodes that hold them or have been asked to keep them.
+    fn pieces_of(&self, is_meant: impl Fn(ExtentNumber) -> bool) -> Vec<(Rc<Node>, Vec<PieceId>)> {
         let (extents, mut by_node) = (self.extents.all(), BTreeMap::<_, Vec<_>>::new());
-        for extent in
-            extents.numbers().filter(|&it| !self.extents.is_template(it)).filter_map(|it| extents.get(it))
-        {
+        for extent in extents.numbers().filter(|&it| is_meant(it)).filter_map(|it| extents.get(it)) {
             extent
                 .layout
                 .pieces()
                 .iter()
                 .for_each(|piece| by_node.entry(piece.node).or_default().push(piece.id));
         }
-        for &(node, piece, _) in self.keepers.borrow().iter().filter(|it| !self.extents.is_template(it.2)) {
+        for &(node, piece, _) in self.keepers.borrow().iter().filter(|it| is_meant(it.2)) {
             by_node.entry(node).or_default().push(piece);
         }
         self.in_calls(&by_node)

@@ -333,7 +333,7 @@ impl ExtentReader {
             return Box::pin(self.read_compared(first, piece_read, options)).await;
         }
         self.rewarm_along_with(first, &piece_read);
-        let outcome = if piece_read.starts_elsewhere() {
+        let outcome = if piece_read.starts_elsewhere() || self.reads_from_stand_in(first, &piece_read) {
             Box::pin(self.hurried_if_stalled(first, &piece_read, self.read_around(first, &piece_read))).await
         } else if self.is_worth_an_immediate_hedge(first, &piece_read) {
             Box::pin(self.read_hedged(first, &piece_read, pin!(piece_read.run()), ready(()))).await

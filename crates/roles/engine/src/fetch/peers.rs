@@ -25,9 +25,15 @@ impl ExtentReader {
         if let Scheme::Stripe(_) = layout.scheme() {
             let rotation = (pieces[place].id.0 + u64::from(at / STRETCH_SLOTS)) % places.len() as u64;
             places.rotate_left(rotation as usize);
-            places.sort_by_key(|&place| (node_at(place).is_ejected(), node_at(place).is_late_with_reads()));
+            places.sort_by_key(|&place| {
+                let node = node_at(place);
+                (node.is_ejected(), node.is_late_with_reads(), self.cannot_keep(&node))
+            });
         } else {
-            places.sort_by_key(|&place| node_at(place).rank_if(self.ownership.limits.prefers_nearest_copy()));
+            places.sort_by_key(|&place| {
+                let node = node_at(place);
+                (node.rank_if(self.ownership.limits.prefers_nearest_copy()), self.cannot_keep(&node))
+            });
         }
         places
     }

@@ -171,7 +171,8 @@ impl ExtentReader {
         let kept =
             pieces[if is_rebuilt { place } else { *self.peer_places(&extent.layout, place, at).first()? }];
         let substitute = self.nodes().get(kept.node);
-        if !(is_rebuilt || usual.is_away()) || substitute.is_ejected() || self.nodes().are_overloaded() {
+        let is_wanted = is_rebuilt || usual.is_away() || self.cannot_keep(&usual);
+        if !is_wanted || substitute.is_ejected() || self.nodes().are_overloaded() {
             return None;
         }
         // A node that is still there has the slots on its flash, so no spindle is needed.

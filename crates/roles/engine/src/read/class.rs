@@ -3,6 +3,9 @@
 //! Its reads, writes and merges carry the class with them, so there is seldom anything to do. But a node may lose its cache in many
 //! ways, and say nothing. So the owner of a volume that is always on flash goes **round** its map for ever, a step at a time, and
 //! asks the nodes to keep what is live. Once a step finds something missing, it hurries until a whole round has not.
+//!
+//! An overwrite frees a slot only if no other block shares it, and never a template's. A snapshot then keeps its piece. So after
+//! many overwrites a hurried round is made a [sweep](weir_wire::node::Sweep), which releases what it has not asked for.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -12,12 +15,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{FlashClass, Heat, Promotion};
+use weir_core::{ExtentNumber, FlashClass, Heat, Promotion};
 use weir_format::extent::Name;
 use weir_host::{Instant, Signal};
 use weir_wire::control::FlashProgress;
-use weir_wire::node::Class;
+use weir_wire::node::{Class, SweepStep};
 
 use super::Reader;
 use crate::extents::Location;
@@ -38,6 +42,8 @@ const BETWEEN_RELEASES: Duration = Duration::from_secs(1);
 const RELEASE_PAUSE_PER_STEP: Duration = Duration::from_micros(100);
 /// Reads and merges that began under the old class may bring more to flash for this long.
 const BETWEEN_CLEARINGS: Duration = Duration::from_millis(500);
+/// A sweep is due once one in so many of the volume's blocks has died.
+const BLOCKS_PER_DEAD_ONE: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct ClassState {
@@ -47,6 +53,14 @@ pub(super) struct ClassState {
     is_hurried: Cell<bool>,
     woken: Signal,
     seen_layouts: Cell<u64>,
+    /// How many blocks have died since the last sweep began.
+    dead_blocks: Cell<u64>,
+}
+
+impl ClassState {
+    pub(super) fn note_dead_block(&self) {
+        self.dead_blocks.update(|count| count.saturating_add(1));
+    }
 }
 
 /// Decides which steps are next.
@@ -61,6 +75,8 @@ struct Round {
     /// How often in a row all of those have been lacking still.
     vain_tries: u32,
     next_release: Instant,
+    /// So many steps from the next on have not been seen since a sweep began.
+    unswept: u64,
 }
 
 impl Round {
@@ -74,7 +90,9 @@ impl Round {
 
     /// The round goes on whatever is lacking, since what it does not renew would lapse.
     fn next_steps(&mut self) -> BTreeSet<u64> {
-        let count = if self.steps_left() == 0 { 1 } else { HURRIED_STEPS_AT_ONCE.min(self.steps) };
+        let count =
+            if self.steps_left() + self.unswept == 0 { 1 } else { HURRIED_STEPS_AT_ONCE.min(self.steps) };
+        self.unswept = self.unswept.saturating_sub(count);
         let again = self.lacking.range(self.next..).chain(&self.lacking).copied();
         let again = again.take(if self.doubted == 0 { HURRIED_STEPS_AT_ONCE as usize } else { 0 });
         let due = (self.next..self.next + count).map(|step| step % self.steps).chain(again).collect();
@@ -95,6 +113,7 @@ impl Round {
         self.vain_tries = if is_vain { self.vain_tries.saturating_add(1) } else { 0 };
         let usual = FlashClass::RENEWED_WITHIN.div_f64(self.steps as f64).min(LONGEST_PAUSE);
         match self.steps_left() {
+            _ if self.unswept > 0 => HURRIED_PAUSE,
             0 => usual,
             _ => (HURRIED_PAUSE + PAUSE_FOR_EACH_VAIN_TRY * self.vain_tries)
                 .min(usual * HURRIED_STEPS_AT_ONCE as u32)
@@ -161,10 +180,17 @@ impl Reader {
 
     async fn go_round(&self) {
         let (state, host, mut round) = (&self.class, &self.ownership.host, Round::default());
+        let mut sweep = None;
         state.is_hurried.set(true);
+        // Nothing says what an earlier owner has left.
+        state.dead_blocks.set(u64::MAX);
         while self.flash_class() == FlashClass::Always {
             let size_bytes = self.ownership.limits.size_bytes();
             round.steps = size_bytes.div_ceil(STEP_BYTES);
+            if sweep.is_none() {
+                sweep = self.begin_sweep_if_due().await;
+                round.unswept = sweep.map_or(0, |_| round.steps);
+            }
             if state.is_hurried.take() {
                 round.doubt_all();
             }
@@ -175,12 +201,26 @@ impl Reader {
             }
             let visits = round.next_steps().into_iter().map(async |step| (step, self.keep_step(step).await));
             let pause = round.note_visits(&join_all(visits).await);
+            if let Some(gate) = sweep.take_if(|_| round.unswept == 0) {
+                self.extent_reader.sweep(gate, SweepStep::Release).await;
+            }
             state.followed.set((FlashClass::Always, size_bytes.min(round.steps_left() * STEP_BYTES)));
             host.sleep(pause.min(HURRIED_PAUSE)).await;
             let _ = host
                 .timeout(pause.saturating_sub(HURRIED_PAUSE), state.woken.until(|| state.is_hurried.get()))
                 .await;
         }
+    }
+
+    /// Without snapshots, merges free the pieces of dead blocks, and their flash with them.
+    async fn begin_sweep_if_due(&self) -> Option<Gate<12>> {
+        let shares_extents = self.ownership.limits.keeping().from > ExtentNumber::default();
+        let is_due =
+            shares_extents && self.class.dead_blocks.get() > self.ownership.blocks() / BLOCKS_PER_DEAD_ONE;
+        let gate = Gate::open(self.ownership.cell.settings().cluster_version).ok().filter(|_| is_due)?;
+        self.class.dead_blocks.set(0);
+        self.extent_reader.sweep(gate, SweepStep::Doubt).await;
+        Some(gate)
     }
 
     /// Returns whether all of a step was on flash.

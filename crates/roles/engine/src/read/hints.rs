@@ -147,6 +147,7 @@ impl Reader {
     /// Frees the flash that a block's old version may have. If it is `rewritten`, the new version takes its place.
     /// Returns what it takes in a cold extent, if that is known.
     pub fn invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) -> Option<u32> {
+        self.class.note_dead_block();
         let outcome = self.try_invalidate(block, old, is_rewritten);
         outcome.inspect_err(|_| self.due.note_unplaced(block, old, is_rewritten)).unwrap_or(None)
     }

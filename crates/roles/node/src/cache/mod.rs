@@ -7,6 +7,7 @@ mod benefit;
 mod bulk_budget;
 mod fill;
 mod journal_heat;
+mod keepers;
 mod layout;
 mod lending;
 mod saved_index;
@@ -24,6 +25,7 @@ use bulk_budget::BulkBudget;
 use bytes::Bytes;
 use futures::future::select;
 use journal_heat::JournaledHeat;
+use keepers::Keepers;
 pub use shard::Shard;
 use smallvec::SmallVec;
 use weir_cache::Reserved;
@@ -31,6 +33,7 @@ use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
 use weir_host::{Host, Signal, Task};
 use weir_wire::control::CachedPieces;
+use weir_wire::node::{Keeper, Sweep, SweepStep};
 
 use crate::format::SaltedSlots;
 use crate::store::{Observer, Store};
@@ -49,6 +52,7 @@ pub struct FlashCache {
     left_indexes: RefCell<BTreeMap<u64, Vec<u8>>>,
     displaced: RefCell<BTreeMap<u64, Vec<(weir_cache::Run, Heat)>>>,
     journaled: RefCell<JournaledHeat>,
+    keepers: RefCell<Keepers>,
     /// Each pair is a piece of this node's, and another of the same stripe of which it may have slots.
     ties: RefCell<BTreeSet<(PieceId, PieceId)>>,
     pub benefit: RefCell<Benefit>,
@@ -71,6 +75,7 @@ impl FlashCache {
             left_indexes: RefCell::default(),
             displaced: RefCell::default(),
             journaled: RefCell::default(),
+            keepers: RefCell::default(),
             ties: RefCell::default(),
             benefit: RefCell::default(),
             bulk_budget: RefCell::default(),
@@ -99,6 +104,7 @@ impl FlashCache {
                 (pin!(store.disks_changed.until(has_changed)), pin!(self.lent_more.until(has_changed)));
             let _ = self.host.timeout(HOUSEKEEPING_INTERVAL, select(disks, lent)).await;
             self.journaled.borrow_mut().retain(|piece| store.destaged_slots(piece).is_some());
+            self.keepers.borrow_mut().forget_old(self.host.now());
         }
     }
 
@@ -170,6 +176,20 @@ impl FlashCache {
             _ if slots.is_empty() => Vec::new(),
             Some(shard) => shard.cache.borrow_mut().keep(piece, slots),
             None => vec![slots],
+        }
+    }
+
+    pub fn note_keeper(&self, piece: PieceId, keeper: Keeper) {
+        self.keepers.borrow_mut().note(self.host.now(), piece, keeper);
+    }
+
+    pub fn sweep(&self, Sweep { keeper, step, mut pieces, .. }: Sweep) {
+        pieces.retain(|&piece| self.keepers.borrow().is_alone(self.host.now(), piece, keeper));
+        for piece in pieces {
+            self.shard_for(piece).inspect(|shard| match step {
+                SweepStep::Doubt => shard.cache.borrow_mut().doubt(piece),
+                SweepStep::Release => shard.cache.borrow_mut().release_doubted(piece),
+            });
         }
     }
 

@@ -213,6 +213,8 @@ codes! {
         NodeHiddenFromNodes = "node_hidden_from_nodes",
         /// A node can store nothing, or takes no new data because it has no flash.
         NodeCannotStore = "node_cannot_store",
+        /// A volume that is always on flash has been partly off it for minutes.
+        VolumeOffFlash = "volume_off_flash",
         /// A node holds pieces that the records have on other nodes.
         MisplacedPieces = "misplaced_pieces",
         /// Nodes or gateways reach the active controller only through a standby.

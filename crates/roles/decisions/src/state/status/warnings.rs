@@ -72,6 +72,7 @@ impl ControllerState {
         warnings.extend(self.backup_warnings());
         warnings.extend(self.mirror_warnings());
         warnings.extend(self.move_warnings());
+        warnings.extend(self.off_flash_warning());
         warnings.extend(self.metadata_room_warning());
         warnings.extend(self.rewrites.conversion_warning(self.cx.now));
         warnings.extend(self.doubted_volumes_warning());

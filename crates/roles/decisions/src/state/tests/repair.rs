@@ -222,7 +222,7 @@ fn a_heartbeat_that_was_on_its_way_from_an_empty_disk_does_not_bring_back_a_forg
     rig.cell.forget_node("n0", false).unwrap();
     rig.cell.heartbeat(last_beat).unwrap();
     rig.run(1.0);
-    assert!(rig.cell.nodes.views()[0].forgotten);
+    assert!(rig.cell.nodes.views(rig.cell.cluster_version())[0].forgotten);
 }
 
 #[test]

@@ -32,6 +32,10 @@ impl Node {
         self.viewed(|view| view.in_maintenance)
     }
 
+    pub fn lacks_flash(&self) -> bool {
+        self.viewed(|view| view.lacks_flash.get().is_some())
+    }
+
     /// Returns true once for each ejection, each spell of lateness and each maintenance.
     pub(in crate::cell) fn announce_away(&self) -> bool {
         self.watch_absence();

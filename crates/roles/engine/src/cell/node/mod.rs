@@ -287,7 +287,7 @@ impl Node {
     /// Notes that other nodes are asked for so many slots in place of this one. That is a [detour](super::detours) unless it is
     /// known to be needed.
     pub fn note_read_elsewhere(&self, slots: u32) {
-        if self.is_up() && !self.is_late_with_reads() && !self.is_in_maintenance() {
+        if self.is_up() && !self.is_late_with_reads() && !self.is_in_maintenance() && !self.lacks_flash() {
             self.yardstick.detours.note_detour(slots);
         }
     }

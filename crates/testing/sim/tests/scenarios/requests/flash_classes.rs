@@ -228,7 +228,6 @@ fn what_a_rollback_leaves_to_a_snapshot_gives_way_and_what_it_brings_back_stays(
 }
 
 #[test]
-#[should_panic(expected = "overwritten blocks are still kept")]
 fn what_a_clone_has_overwritten_of_its_template_gives_way() {
     let rig = Rig::new(1, striped());
     let clone = rig.cluster.clone_snapshot(&rig.cluster.snapshot(&rig.volume, "golden"), "clone");
@@ -241,7 +240,6 @@ fn what_a_clone_has_overwritten_of_its_template_gives_way() {
 }
 
 #[test]
-#[should_panic(expected = "blocks that only snapshots have are kept")]
 fn what_scattered_overwrites_leave_to_snapshots_gives_way() {
     let rig = Rig::new(1, striped());
     rig.give(FlashClass::Always);
@@ -263,17 +261,36 @@ fn what_scattered_overwrites_leave_to_snapshots_gives_way() {
 }
 
 #[test]
-#[should_panic(expected = "reads still go to spindles")]
-fn it_is_back_on_flash_after_a_node_s_only_flash_has_been_removed() {
+fn what_one_clone_has_overwritten_stays_on_flash_for_another() {
     let rig = Rig::new(1, striped());
     rig.give(FlashClass::Always);
-    assert_eq!(rig.misses(), 0);
-    let (cluster, path) = (&rig.cluster, "flash/journal");
-    let node = cluster.first_extent_nodes()[0];
+    let clone = rig.cluster.clone_snapshot(&rig.cluster.snapshot(&rig.volume, "golden"), "clone");
+    rig.try_class("clone", FlashClass::Always).unwrap();
+    rig.cluster.attach(&clone, 0).write(0..BLOCKS);
+    for _ in 0..3 {
+        rig.crowd();
+        assert_eq!((rig.misses(), rig.shown("disk").flash_left_bytes), (0, 0));
+    }
+}
+
+fn remove_flash(cluster: &Cluster, node: usize) {
+    let path = "flash/journal";
     cluster.command_disk(node, path, DiskAction::Drain).unwrap();
     cluster.wait_until("the removal", || cluster.command_disk(node, path, DiskAction::Remove).is_ok());
-    cluster.world.run_for(180 * SECOND);
-    assert_eq!(rig.misses(), 0, "reads still go to spindles");
+}
+
+#[test]
+#[should_panic(expected = "reads still go to spindles")]
+fn it_is_back_on_flash_after_a_node_s_only_flash_has_been_removed() {
+    for (seed, policy) in each_policy() {
+        let rig = Rig::new(seed, policy);
+        rig.give(FlashClass::Always);
+        assert_eq!(rig.misses(), 0);
+        remove_flash(&rig.cluster, rig.cluster.first_extent_nodes()[0]);
+        rig.cluster.world.run_for(180 * SECOND);
+        assert_eq!(rig.misses(), 0, "reads still go to spindles, at seed {seed}");
+        assert_eq!(rig.shown("disk").flash_left_bytes, 0);
+    }
 }
 
 /// Returns how much is promoted by background reads through a gateway, of a snapshot that gateway 0 owns.
@@ -298,7 +315,6 @@ fn promoted_by_background_reads(gateway: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "forwarded background reads go to flash")]
 fn background_reads_stay_off_flash_through_any_gateway() {
     assert_eq!(promoted_by_background_reads(0), 0);
     assert_eq!(promoted_by_background_reads(1), 0, "forwarded background reads go to flash");
