@@ -316,6 +316,8 @@ pub struct CheckClone {
     pub snapshot: String,
     /// How many clones are wanted. Without this, one is.
     pub count: Added<9, u32>,
+    /// See [`CloneSnapshot::are_idle`].
+    pub are_idle: Added<12, ()>,
 }
 
 /// Checks that the volumes can be deleted. The call is refused if one of them has a snapshot.

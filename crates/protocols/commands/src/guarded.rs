@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::writers::{AttachmentId, Attachments};
 use weir_wire::{AdminError, refusal};
@@ -66,6 +66,8 @@ pub struct RollBackIfUnchanged {
     pub gate: Gate<10>,
     pub revisions: Revisions,
     pub rollback: RollBack,
+    /// A volume that is larger than its snapshot stays so, and reads as zeros beyond the snapshot's end.
+    pub keeps_size: Added<12, ()>,
 }
 
 /// Changes nothing, and is refused as that [`RollBack`] would be now.

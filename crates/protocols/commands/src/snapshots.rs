@@ -154,6 +154,8 @@ pub struct CloneSnapshot {
     pub tenant: Option<String>,
     /// This has the snapshot.
     pub seen: Seen,
+    /// The clones only keep their contents, and get no client. So a cell that is being drained takes them, and moves them on.
+    pub are_idle: Added<12, ()>,
 }
 
 impl CloneSnapshot {

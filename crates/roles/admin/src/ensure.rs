@@ -12,7 +12,7 @@ use weir_commands::names::GetNamingRequest;
 use weir_commands::snapshots::{CloneSnapshot, PASSING_PREFIX};
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::CreateVolumes;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::codes::Code;
@@ -38,6 +38,8 @@ pub struct WantedClone {
     pub shared: bool,
     /// By default it belongs to the tenant of its source.
     pub tenant: Option<String>,
+    /// It will get no client, so a cell that is being drained takes it.
+    pub is_idle: bool,
 }
 
 impl WantedClone {
@@ -202,7 +204,7 @@ impl Client {
     }
 
     async fn make_clone(&self, wanted: &WantedClone, unix_seconds: u64) -> Result<()> {
-        let WantedClone { name, source, size_bytes, shared, tenant } = wanted.clone();
+        let WantedClone { name, source, size_bytes, shared, tenant, is_idle } = wanted.clone();
         let check_fits = async |source_bytes, owner: Option<&str>| match (
             size_bytes,
             wanted.tenant.as_deref().or(owner),
@@ -241,7 +243,11 @@ impl Client {
         }
         let clones =
             MakeClones { snapshot: Named::with_id(&found.name, found.id), names: vec![name], shared, tenant };
-        let outcome = self.order(&clones.call(&self.new_request(), found.id)).await;
+        let mut call = clones.call(&self.new_request(), found.id);
+        if is_idle {
+            call.are_idle = Added::new(Gate::early(), ());
+        }
+        let outcome = self.order(&call).await;
         let is_unused = outcome.as_ref().is_err_and(|why| !why.class.may_have_changed());
         // A repeat may be under way elsewhere, so only this try's snapshot goes.
         if is_unused && !source.contains('@') && !self.is_wanted() {

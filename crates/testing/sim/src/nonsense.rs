@@ -140,6 +140,7 @@ impl Caller<'_> {
                     shared: false,
                     tenant: None,
                     seen: Default::default(),
+                    are_idle: Default::default(),
                 };
                 self.cluster.world.try_block_on(ANSWERED_WITHIN, self.cluster.front.call(&call)).map(drop)
             }

@@ -18,7 +18,7 @@ use weir_commands::seen::no_longer_the_same;
 use weir_commands::snapshots::{
     DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport, volume_name_of,
 };
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, VolumeId};
 use weir_wire::{ErrorCode, refusal};
 
@@ -122,7 +122,7 @@ impl Client {
 
     /// Makes volumes as they were at these snapshots. It is refused if somebody else has rolled one back since it was found.
     pub async fn roll_back(&self, request: &RequestId, snapshots: &[Found]) -> Result<RolledBack> {
-        self.roll_back_if_unchanged(request, snapshots, Revisions::default()).await
+        self.roll_back_if_unchanged(request, snapshots, Revisions::default(), false).await
     }
 
     /// Fails as a rollback would now, if the attachment with the key `leaving` were ended first.
@@ -140,15 +140,17 @@ impl Client {
         request: &RequestId,
         snapshots: &[Found],
         revisions: Revisions,
+        keeps_size: bool,
     ) -> Result<RolledBack> {
         let request = request.number("roll back", Vec::from_iter(snapshots.iter().map(|it| it.id)));
         let roll_back = async |cell: &Client, snapshots: &[&Found]| {
             let targets = snapshots.iter().map(|it| RollbackTarget { volume: it.volume_id, snapshot: it.id });
             let rollback = RollBack { request, targets: targets.collect() };
-            match revisions == Revisions::default() {
-                true => cell.order(&rollback).await,
-                false => cell.order(&RollBackIfUnchanged { gate: Gate::early(), revisions, rollback }).await,
+            if revisions == Revisions::default() && !keeps_size {
+                return cell.order(&rollback).await;
             }
+            let keeps_size = if keeps_size { Added::new(Gate::early(), ()) } else { Added::default() };
+            cell.order(&RollBackIfUnchanged { gate: Gate::early(), revisions, rollback, keeps_size }).await
         };
         Ok(RolledBack { rolled_back: self.in_each_cell(snapshots, roll_back).await? })
     }

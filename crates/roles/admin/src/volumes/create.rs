@@ -104,6 +104,14 @@ impl MakeClones {
     pub(crate) fn call(&self, request: &RequestId, id: VolumeId) -> CloneSnapshot {
         let Self { snapshot: Named { name: snapshot, .. }, names, shared, tenant } = self.clone();
         let request = request.number_of_clone(&snapshot, (&snapshot, &names, shared, &tenant));
-        CloneSnapshot { request, snapshot, names, shared, tenant, seen: seen([id]) }
+        CloneSnapshot {
+            request,
+            snapshot,
+            names,
+            shared,
+            tenant,
+            seen: seen([id]),
+            are_idle: Default::default(),
+        }
     }
 }

@@ -178,11 +178,14 @@ pub struct Rollback {
     snapshot: Name,
     /// The volume's present `id`. A rollback changes it, so a repeat never discards what has been written since.
     volume_id: Id,
+    /// Whether a volume that has grown since the snapshot keeps its size. That needs version 12.
+    #[serde(default)]
+    keep_size: bool,
 }
 
 /// Make a volume as it was at a snapshot
 ///
-/// The volume must have no attachment and no client. It gets the snapshot's size.
+/// The volume must have no attachment and no client. It gets the snapshot's size, unless you give `keep_size`.
 #[utoipa::path(post, path = "/v1/volumes/{volume}/rollback", params(("volume" = Name, Path), Unchanged), request_body = Rollback,
     responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn roll_back(
@@ -196,9 +199,8 @@ pub async fn roll_back(
         let found = Found { volume_id: to.volume_id.0, ..snapshot.found() };
         let volume = seen.volume(volume);
         client.volume(&volume).await?;
-        client
-            .roll_back_if_unchanged(&RequestId(found.volume_id.to_string()), &[found], volume.revisions)
-            .await?;
+        let request = RequestId(found.volume_id.to_string());
+        client.roll_back_if_unchanged(&request, &[found], volume.revisions, to.keep_size).await?;
         client.volume(&volume).await.map_err(AdminError::in_part)
     };
     Ok(Json(caller.run(roll_back).await?.into()))

@@ -203,6 +203,10 @@ pub struct NewVolume {
     tenant: Option<Holder>,
     /// By default it is the cell with the most room.
     cell: Option<u16>,
+    /// Whether a clone only keeps its source's contents, and will get no client. A cell that is being drained takes such a clone,
+    /// and moves it on. That needs version 12.
+    #[serde(default)]
+    idle: bool,
 }
 
 /// Create a volume, empty or as a clone
@@ -218,7 +222,7 @@ pub async fn create_volume(
     _: Asking<Nothing>,
     Body(new): Body<NewVolume>,
 ) -> Made<Volume> {
-    let NewVolume { size_bytes, source, copies, stripe, compress, flash, shared, tenant, cell } = new;
+    let NewVolume { size_bytes, source, copies, stripe, compress, flash, shared, tenant, cell, idle } = new;
     let tenant = tenant.map(|name| name.0).or(caller.tenant());
     let caller = caller.cloning(source.clone());
     let create = async move |client: &weir_admin::Client| match (source, size_bytes) {
@@ -232,8 +236,10 @@ pub async fn create_volume(
             Err(refusal!(InvalidRequest, "a clone has the policy and the cell of its source"))
         }
         (Some(source), _) => {
-            client.ensure_clone(WantedClone { name, source, size_bytes, shared, tenant }, now()).await
+            let wanted = WantedClone { name, source, size_bytes, shared, tenant, is_idle: idle };
+            client.ensure_clone(wanted, now()).await
         }
+        (None, _) if idle => Err(refusal!(InvalidRequest, "only a clone can be idle")),
         (None, Some(size_bytes)) => {
             let (policy, cell) = (policy_of(copies.unwrap_or(3), stripe.as_deref())?, cell.map(CellId));
             let compresses = compress.unwrap_or(true);

@@ -7,7 +7,7 @@
 use serde_json::json;
 use tonic::Status;
 
-use super::api::{Session, if_any};
+use super::api::{Session, if_any, is};
 use super::names::{self, KEPT};
 use super::seen::{Page, Snapshot, Volume};
 use super::settings::NOT_OURS;
@@ -24,7 +24,14 @@ pub async fn create(mut weir: Session<'_>, new: &NewSnapshot) -> Result<Snapshot
     if let Some(key) = new.parameters.keys().find(|key| !key.starts_with(NOT_OURS)) {
         return Err(Status::invalid_argument(format!("a snapshot class has no parameter {key:?}")));
     }
-    let keeper: Volume = weir.put(&format!("volumes/{keeper}"), Some(json!({ "source": source }))).await?;
+    let path = format!("volumes/{keeper}");
+    let keeper: Volume = match weir.put(&path, Some(json!({ "source": source }))).await {
+        // The field is left out otherwise, since a cell of version 11 refuses it.
+        Err(why) if is(&why, &["cell_draining"]) => {
+            weir.put(&path, Some(json!({ "source": source, "idle": true }))).await?
+        }
+        made => made?,
+    };
     // Whatever the cause, Kubernetes must not take it that nothing has been made.
     let unfinished = |why: Status| Status::aborted(why.message());
     let snapshot = weir.put(&keeper.same(&format!("/snapshots/{KEPT}")), None).await.map_err(unfinished)?;

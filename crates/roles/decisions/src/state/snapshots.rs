@@ -21,11 +21,13 @@ use crate::versions::{Branch, TakenCut};
 
 impl ControllerState {
     /// Describes the snapshot, if it could be cloned now.
-    pub fn check_clones(&self, name: &str, count: usize) -> Result<VolumeInfo, AdminError> {
+    pub fn check_clones(&self, name: &str, count: usize, are_idle: bool) -> Result<VolumeInfo, AdminError> {
         self.cell.check_store(self.cx.now)?;
         let snapshot = self.volumes.find_snapshot(name)?;
         self.check_allows(snapshot, Action::Clone)?;
-        self.check_takes_volumes()?;
+        if !are_idle {
+            self.check_takes_volumes()?;
+        }
         self.space.check_has_room_to_share(&self.volumes, snapshot)?;
         self.space.check_has_room_for_clones(&self.volumes, snapshot, count)?;
         self.check_can_record(count)?;
@@ -124,7 +126,7 @@ impl ControllerState {
 
     pub fn clone_snapshot(&mut self, call: CloneSnapshot) -> Result<(), AdminError> {
         let is_same = self.volumes.check_seen(&call.seen, [&*call.snapshot]);
-        match is_same.and_then(|()| self.check_clones(&call.snapshot, call.names.len())) {
+        match is_same.and_then(|()| self.check_clones(&call.snapshot, call.names.len(), false)) {
             Ok(snapshot) => self.add_clones(snapshot.id, call),
             Err(_) if self.volumes.were_made_by(call.request, &call.names) == Ok(true) => Ok(()),
             Err(refusal) => call.check().and(Err(refusal)),
@@ -199,7 +201,11 @@ impl ControllerState {
 
     /// The volumes must have been found unused just now. Each is replaced by a head with a new identifier, so that no
     /// connection to the old one, and no gateway that owned it, can touch the new one.
-    pub fn roll_back(&mut self, call @ RollBack { request, targets }: &RollBack) -> Result<(), AdminError> {
+    pub fn roll_back(
+        &mut self,
+        call @ RollBack { request, targets }: &RollBack,
+        keeps_size: bool,
+    ) -> Result<(), AdminError> {
         if !self.check_roll_back(call)? {
             return Ok(());
         }
@@ -207,20 +213,21 @@ impl ControllerState {
             self.cell.take_volume_ids(&mut self.cx, targets.len())?.zip(targets)
         {
             let readers = self.sessions.take_uses(volume);
-            self.replace_head(volume, id, Some(snapshot), *request);
+            self.replace_head(volume, id, Some(snapshot), *request, keeps_size);
             readers.into_iter().for_each(|it| self.sessions.uses.add(id, it));
         }
         self.tidy_after_deletions();
         Ok(())
     }
 
-    /// Gives the volume a head with that new `id`, which holds what the `snapshot` does, or nothing.
+    /// Gives the volume a head with that new `id`, which holds what the `snapshot` does, or nothing. One that `keeps_size` does not shrink.
     pub(super) fn replace_head(
         &mut self,
         volume: VolumeId,
         id: VolumeId,
         snapshot: Option<VolumeId>,
         request: u64,
+        keeps_size: bool,
     ) {
         let old = self.volumes[volume].record.clone();
         let (named_by, first_id) = (Added::always(old.naming_request()), Added::always(old.lasting_id()));
@@ -231,7 +238,9 @@ impl ControllerState {
         let mut info = VolumeInfo { id, revision: old.info.revision + 1, ..old.info };
         if let Some(snapshot) = snapshot {
             let then = &self.volumes[snapshot].record;
-            crate::ownership::resize(&mut info, then.info.size_bytes);
+            if !keeps_size || then.info.size_bytes > info.size_bytes {
+                crate::ownership::resize(&mut info, then.info.size_bytes);
+            }
             let origin = then.origin.clone();
             self.add_branch(Branch {
                 snapshot,

@@ -231,7 +231,7 @@ impl Leader {
                 refusal!(NoSuchSnapshot, "there is no snapshot '{}'", call.snapshot).volume(&call.snapshot)
             })?;
             let count = Added::always(call.names.len() as u32);
-            let check = CheckClone { snapshot: call.snapshot.clone(), count };
+            let check = CheckClone { snapshot: call.snapshot.clone(), count, are_idle: call.are_idle };
             let snapshot = self.reconciler(cell).call(&self.host, &check, CELL_TIMEOUT).await??;
             check_seen(&call.seen, [&*call.snapshot].into_iter(), |_| Some(Bearer::Volume(snapshot.id)))?;
             let tenant = call.tenant.as_deref().or(snapshot.tenant.as_deref());

@@ -64,6 +64,7 @@ impl VolumeIndex {
                         shared: *shared,
                         tenant: tenant.clone(),
                         seen: Seen::default(),
+                        are_idle: Default::default(),
                     };
                     clone.entry(request).or_insert_with(|| (*snapshot, call())).1.names.push(name.clone());
                 }

@@ -140,8 +140,14 @@ impl Disk {
     async fn make_clone(&mut self) -> Option<Self> {
         let (taken, name) = (self.snapshots.choose(&mut self.rng)?, self.operator.new_name(PREFIX));
         let volume = self.volume.relative(&name, false, &taken.content);
-        let wanted =
-            WantedClone { name, source: self.name_of(taken), size_bytes: None, shared: false, tenant: None };
+        let wanted = WantedClone {
+            name,
+            source: self.name_of(taken),
+            size_bytes: None,
+            shared: false,
+            tenant: None,
+            is_idle: false,
+        };
         let make = async |it: &Client| it.ensure_clone(wanted.clone(), 0).await;
         Some(Self::made_by(&self.operator, volume, taken.blocks, make).await)
     }

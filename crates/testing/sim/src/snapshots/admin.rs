@@ -135,6 +135,7 @@ impl Admin {
             shared,
             tenant: None,
             seen: Default::default(),
+            are_idle: Default::default(),
         };
         tracing::info!(?clone);
         self.front.call(&clone).await.inspect_err(|why| tracing::info!(%why, "a clone was refused"))?;

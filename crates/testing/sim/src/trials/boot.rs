@@ -70,6 +70,7 @@ impl BootTrial {
             shared: false,
             tenant: None,
             seen: Default::default(),
+            are_idle: Default::default(),
         };
         cluster.ask(&clone).expect("there is room");
 

@@ -187,8 +187,15 @@ fn controllers_and_the_directory_refuse_what_a_role_may_not_do_whoever_has_check
         let delete = DeleteVolumes { names: vec!["bare".into()], force: true, seen: Default::default() };
         let grow = GrowVolume { name: "blue".into(), size_bytes: 1 << 30, seen: Default::default() };
         let (snapshot, names, tenant) = ("blue@s".into(), vec!["stolen".into()], Some("red".into()));
-        let clone =
-            CloneSnapshot { request: 1, snapshot, names, shared: false, tenant, seen: Default::default() };
+        let clone = CloneSnapshot {
+            request: 1,
+            snapshot,
+            names,
+            shared: false,
+            tenant,
+            seen: Default::default(),
+            are_idle: Default::default(),
+        };
         assert!(call(&red, None, decider, &delete).unwrap().unwrap().is_err());
         assert!(call(&red, None, decider, &grow).unwrap().unwrap().is_err());
         let (gate, revisions) = (Gate::early(), Default::default());
@@ -394,6 +401,25 @@ fn a_tenant_s_admin_does_not_pass_its_quota_by_rolling_back() {
         assert_eq!(acme.get("tenants/acme")["size_bytes"], 8192);
         assert_eq!(roll_back(&cloud, "large"), 200);
     }
+}
+
+#[test]
+fn a_tenant_s_admin_does_not_grow_a_volume_that_is_always_on_flash_by_rolling_back() {
+    let cluster = start(1, "");
+    let (cloud, acme) =
+        (User::new(&cluster, "platform", "cloud"), User::new(&cluster, "tenant-admin", "acme"));
+    acme.expect(201, r#"PUT volumes/disk {"size_bytes": 4096}"#);
+    acme.expect(201, "PUT volumes/disk/snapshots/small");
+    acme.expect(200, r#"PUT volumes/disk/size {"size_bytes": 8192}"#);
+    acme.expect(201, "PUT volumes/disk/snapshots/large");
+    let roll_back = |user: &User, to: &str| {
+        let id = &user.get("volumes/disk")["id"];
+        user.settle(&format!(r#"POST volumes/disk/rollback {{"snapshot": "{to}", "volume_id": {id}}}"#)).0
+    };
+    assert_eq!(roll_back(&acme, "small"), 200);
+    cloud.expect(200, r#"PUT volumes/disk/flash {"flash": "always"}"#);
+    assert_eq!((roll_back(&acme, "large"), roll_back(&acme, "small")), (403, 200));
+    assert_eq!(roll_back(&cloud, "large"), 200);
 }
 
 #[test]

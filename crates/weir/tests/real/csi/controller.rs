@@ -345,3 +345,23 @@ fn a_volume_that_has_been_made_is_not_changed_by_another_call_with_its_name() {
     }
     assert_eq!(make_both(), made);
 }
+
+#[test]
+fn an_attached_volume_gets_a_snapshot_while_its_cell_is_drained_which_then_moves_on() {
+    let settings = "tls = true\napi_servers = 2\ngateways = 2\nnvme = true\ncells = 2\nmovers = 1";
+    let cluster = super::with_credentials(Cluster::start(&crate::support::spec(settings, &[1024; 8])));
+    let (plugin, disk) = (Controller::start(&cluster, ["a0", "a1"]), block(Mode::SingleNodeWriter));
+    plugin.create(&new("data", 16, &disk)).unwrap();
+    plugin.attach("data", "k0", &disk).unwrap();
+    let cell_of = |name: &str| cluster.json(&format!("volume show {name}"))["cell"].take();
+    let drained = cell_of("data");
+    succeed(&mut cluster.command(&format!("cell drain {drained}")));
+
+    // Kubernetes repeats this call after any refusal, such as that for a keeper which is moving.
+    eventually("the snapshot has been taken", || {
+        plugin.snapshot("data", "nightly").inspect_err(|why| eprintln!("{why}")).is_ok()
+    });
+    eventually("it has left the cell", || cell_of("nightly.csi-snapshot") != drained);
+    is_refused(plugin.create(&from("data", new("copy", 16, &disk))), Code::FailedPrecondition, "drained");
+    plugin.create(&from("nightly.csi-snapshot@kept", new("restored", 16, &disk))).unwrap();
+}

@@ -266,7 +266,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }
         AdminCall::RollBack(call, to) => {
             let scope = Scope::of(to.caller());
-            dispatcher.answer(to, |leader| roll_back(leader, turn, call, Revisions::default(), scope))
+            dispatcher.answer(to, |leader| roll_back(leader, turn, call, Revisions::default(), false, scope))
         }
         AdminCall::CheckRollBack(call, to) => {
             let scope = Scope::of(to.caller());
@@ -274,7 +274,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }
         AdminCall::RollBackIfUnchanged(call, to) => {
             let scope = Scope::of(to.caller());
-            dispatcher.answer(to, |leader| roll_back(leader, turn, call.rollback, call.revisions, scope))
+            let keeps_size = call.keeps_size.get().is_some();
+            dispatcher.answer(to, |leader| {
+                roll_back(leader, turn, call.rollback, call.revisions, keeps_size, scope)
+            })
         }
         AdminCall::RemoveVolumes(call, to) => {
             dispatcher.answer(to, |leader| delete_volumes(leader, turn, call))
@@ -365,7 +368,8 @@ pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
             query_as(Output::Route, dispatcher, to, |state| state.identify_as(call.cell))
         }
         CellCall::CheckClone(call, to) => list(dispatcher, to, |state| {
-            state.check_clones(&call.snapshot, call.count.get().map_or(1, |&count| count as usize))
+            let count = call.count.get().map_or(1, |&count| count as usize);
+            state.check_clones(&call.snapshot, count, call.are_idle.get().is_some())
         }),
         CellCall::CheckDeletion(call, to) => query(dispatcher, to, |state| state.check_deletion(&call.names)),
         CellCall::ChangeVolumes(call, to) => {

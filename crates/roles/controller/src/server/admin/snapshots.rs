@@ -64,6 +64,7 @@ pub async fn roll_back(
     turn: Rc<Turn>,
     call: RollBack,
     revisions: Revisions,
+    keeps_size: bool,
     scope: Scope,
 ) -> Outcome<()> {
     let volumes = Vec::from_iter(call.targets.iter().map(|target| target.volume));
@@ -72,7 +73,7 @@ pub async fn roll_back(
         let mut remaining = volumes.iter().filter(|&&id| state.volumes().get(id).is_some());
         remaining.try_for_each(|&id| state.check_unchanged(id, revisions))?;
         check_quota(state, &scope, &call)?;
-        state.roll_back(&call)
+        state.roll_back(&call, keeps_size)
     };
     once_unused(&leader, Some(&turn), &volumes, |state| state.check_unused(&volumes, ""), roll_back).await
 }

@@ -74,7 +74,7 @@ impl ControllerState {
         self.check_allows(head, Action::Reset)?;
         let id = self.cell.take_volume_ids(&mut self.cx, 1)?.next().expect("one was asked for");
         let request = self.cx.rng.random();
-        self.replace_head(head, id, to, request);
+        self.replace_head(head, id, to, request, false);
         self.volumes.set_closed(&mut self.cx, id, closed.map(|it| Closed { contents: wanted, ..it }));
         self.tidy_after_deletions();
         Ok(id)

@@ -151,9 +151,8 @@ fn take(rig: &mut Rig, action: Action, [volume, snapshot]: [VolumeId; 2]) -> Res
         Action::ChangeAttachments => cell.change_attachments(&change(AttachmentChange::Detach)),
         Action::Snapshot => cell.create_snapshots(&request(9, &["v@new"])).map(drop),
         Action::Clone => rig.clone_of("v@s", &["c"]),
-        Action::RollBack => {
-            cell.roll_back(&RollBack { request: 9, targets: vec![RollbackTarget { volume, snapshot }] })
-        }
+        Action::RollBack => cell
+            .roll_back(&RollBack { request: 9, targets: vec![RollbackTarget { volume, snapshot }] }, false),
         Action::Grow => cell.grow_volume(GrowVolume { name, size_bytes: 1 << 42, seen }),
         Action::Flatten => cell.flatten_volume(&name),
         Action::Alter => cell.cap_volume(CapVolume { name, caps: Default::default(), seen }),

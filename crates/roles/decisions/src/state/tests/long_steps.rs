@@ -55,7 +55,7 @@ fn one_large_volume_or_snapshot_is_deleted_in_slices_that_a_failover_does_not_en
         } else {
             rig.snapshot(owned, name, &[]);
             let targets = vec![RollbackTarget { volume: owned.volume, snapshot: first }];
-            rig.cell.roll_back(&RollBack { request: 1 << 40, targets }).unwrap();
+            rig.cell.roll_back(&RollBack { request: 1 << 40, targets }, false).unwrap();
         }
         let mut before = rig.cell.extents.len();
         rig.delete_named(name);

@@ -101,6 +101,7 @@ impl Rig {
             shared: false,
             tenant: None,
             seen: Default::default(),
+            are_idle: Default::default(),
         };
         let outcome = self.cell.clone_snapshot(call);
         self.flush();
@@ -438,9 +439,9 @@ fn a_rollback_fences_the_old_head_keeps_all_snapshots_and_is_not_repeated_by_a_l
     rig.write(head, 1);
     let to =
         |request, volume, snapshot| RollBack { request, targets: vec![RollbackTarget { volume, snapshot }] };
-    rig.cell.roll_back(&to(1, head.volume, a)).unwrap();
+    rig.cell.roll_back(&to(1, head.volume, a), false).unwrap();
     let rolled_back = rig.id_of("v");
-    rig.cell.roll_back(&to(1, head.volume, a)).unwrap();
+    rig.cell.roll_back(&to(1, head.volume, a), false).unwrap();
     let late = rig.commit_call(head, Vec::new());
     assert_eq!(rig.cell.commit(late), Err(Refusal::NotOwner));
     assert_eq!((rig.grant(gateway, "v").extents.len(), rig.cell.extents.len()), (1, 2));
@@ -450,8 +451,8 @@ fn a_rollback_fences_the_old_head_keeps_all_snapshots_and_is_not_repeated_by_a_l
         (0, rig.cell.extents.raw_bytes() / 2)
     );
 
-    rig.cell.roll_back(&to(2, rolled_back, b)).unwrap();
-    assert_eq!(rig.cell.roll_back(&to(1, head.volume, a)).unwrap_err().code, ErrorCode::VolumeChanged);
+    rig.cell.roll_back(&to(2, rolled_back, b), false).unwrap();
+    assert_eq!(rig.cell.roll_back(&to(1, head.volume, a), false).unwrap_err().code, ErrorCode::VolumeChanged);
     assert_eq!(rig.grant(gateway, "v").extents.len(), 2);
     rig.run(3.0);
     rig.assert_at_rest();
@@ -496,10 +497,10 @@ fn a_full_cell_refuses_snapshots_and_clones_but_rolls_back_and_deletes() {
     assert_eq!(rig.clone_of("v@a", &["c"]).unwrap_err().code, ErrorCode::NoSpace);
     rig.cell.delete_snapshots(&[b, b]).unwrap();
     rig.cell
-        .roll_back(&RollBack {
-            request: 1,
-            targets: vec![RollbackTarget { volume: head.volume, snapshot: a }],
-        })
+        .roll_back(
+            &RollBack { request: 1, targets: vec![RollbackTarget { volume: head.volume, snapshot: a }] },
+            false,
+        )
         .unwrap();
     rig.run(1.0);
     rig.clone_of("v@a", &["c"]).unwrap();

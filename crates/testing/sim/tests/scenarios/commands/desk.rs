@@ -121,8 +121,14 @@ impl Command {
             Self::Create => client.ensure_volume(creation(format!("{name}-new"), None)).await.map(drop),
             Self::Clone => {
                 let (name, source) = (format!("{name}-clone"), name.clone());
-                let wanted =
-                    WantedClone { name, source, size_bytes: Some(4 * MIB), shared: false, tenant: None };
+                let wanted = WantedClone {
+                    name,
+                    source,
+                    size_bytes: Some(4 * MIB),
+                    shared: false,
+                    tenant: None,
+                    is_idle: false,
+                };
                 client.ensure_clone(wanted, 0).await.map(drop)
             }
             Self::Snapshot => client.ensure_snapshot(volume, "now", 0).await.map(drop),

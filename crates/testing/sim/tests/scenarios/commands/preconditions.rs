@@ -125,6 +125,7 @@ fn many_clones_of_one_source_are_made_at_once_with_one_tag() {
                 size_bytes: Some(2 * MIB),
                 shared: false,
                 tenant: None,
+                is_idle: false,
             };
             server.in_turn(tag, subjects, || true, server.ensure_clone(wanted, 0)).await.outcome.map(drop)
         };

@@ -106,7 +106,15 @@ fn a_late_repeat_does_not_give_a_name_again_that_has_been_freed_since() {
         let away = rename(&cluster, 3, "db", "old");
         rename(&cluster, 4, "old", "db");
         let (snapshot, names, seen) = ("db@a".into(), vec!["clone".into()], Seen::default());
-        let clone = CloneSnapshot { request: 5, snapshot, names, shared: false, tenant: None, seen };
+        let clone = CloneSnapshot {
+            request: 5,
+            snapshot,
+            names,
+            shared: false,
+            tenant: None,
+            seen,
+            are_idle: Default::default(),
+        };
         let delete = || {
             let call = DeleteVolumes { names: vec!["clone".into()], force: false, seen: Seen::default() };
             cluster.ask_front(&call).unwrap();
@@ -163,6 +171,7 @@ fn no_command_acts_on_a_volume_that_has_been_given_the_name_since_it_looked() {
             shared: false,
             tenant: tenant(),
             seen: seen(snapshot),
+            are_idle: Default::default(),
         };
         let answers = [
             cluster.ask_front(&GrowVolume { name: name(), size_bytes: 1 << 30, seen: seen(volume) }),

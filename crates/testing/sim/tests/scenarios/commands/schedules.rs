@@ -81,6 +81,7 @@ fn a_schedule_goes_on_after_a_rename_and_a_rollback_but_not_in_a_clone() {
         shared: false,
         tenant: None,
         seen: Default::default(),
+        are_idle: Default::default(),
     };
     cluster.ask(&clone).unwrap();
     cluster.world.run_for(120 * SECOND);

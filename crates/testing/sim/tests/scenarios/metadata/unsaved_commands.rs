@@ -61,7 +61,15 @@ fn no_gateway_learns_an_identifier_that_is_not_saved() {
                 let snapshot = "disk@first".into();
                 give_unsaved(
                     &cluster,
-                    &CloneSnapshot { request, snapshot, names, shared: false, tenant: None, seen },
+                    &CloneSnapshot {
+                        request,
+                        snapshot,
+                        names,
+                        shared: false,
+                        tenant: None,
+                        seen,
+                        are_idle: Default::default(),
+                    },
                 )
             }
             "disk" => give_unsaved(

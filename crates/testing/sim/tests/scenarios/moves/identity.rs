@@ -63,7 +63,8 @@ fn a_repeated_request_for_a_clone_knows_its_source_after_either_has_moved() {
     site.take_snapshot(&disk, "s");
     let ensure = |name: &str, source: &str| {
         let (name, source) = (name.into(), source.into());
-        let wanted = WantedClone { name, source, size_bytes: None, shared: false, tenant: None };
+        let wanted =
+            WantedClone { name, source, size_bytes: None, shared: false, tenant: None, is_idle: false };
         cluster.wait("a clone", client.ensure_clone(wanted, 0)).map(|it| it.is_new).map_err(|why| why.code)
     };
     let both = || [ensure("of-volume", "v"), ensure("of-snapshot", "v@s")];

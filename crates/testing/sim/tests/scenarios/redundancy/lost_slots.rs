@@ -402,6 +402,7 @@ fn a_clone_is_flattened_with_a_block_that_is_lost_for_good_and_the_block_counts_
             shared: false,
             tenant: None,
             seen,
+            are_idle: Default::default(),
         })
         .unwrap();
     let mut flat = disk.copied_as("clone");

@@ -748,7 +748,15 @@ fn no_more_clones_are_made_at_once_than_can_be_trimmed() {
     let try_clones = |count: u64| {
         let names = Vec::from_iter((0..count).map(|nth| format!("c{nth}")));
         let (snapshot, seen) = ("template@base".into(), Default::default());
-        let call = CloneSnapshot { request: count, snapshot, names, shared: false, tenant: None, seen };
+        let call = CloneSnapshot {
+            request: count,
+            snapshot,
+            names,
+            shared: false,
+            tenant: None,
+            seen,
+            are_idle: Default::default(),
+        };
         cluster.ask(&call).ok().map(|_| call.names)
     };
     let clones = (1..=300).rev().find_map(try_clones).unwrap();
