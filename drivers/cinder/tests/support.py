@@ -41,6 +41,7 @@ stand_ins.TYPES |= {
     "mistyped": ({"weir:copys": "2"}, None),
     "wordy": ({"weir:copies": "two"}, None),
     "archive": ({"weir:flash": "never", "weir:compress": "off"}, None),
+    "too wide": ({"weir:flash": "never", "weir:compress": "off", "weir:stripe": "8+2"}, None),
     "unsure": ({"weir:compress": "maybe"}, None),
     "eager": ({"weir:flash": "often"}, None),
 }

@@ -57,6 +57,46 @@ class DriverTest(DriverCase):
         self.driver.revert_to_snapshot(None, volume, snapshot)
         self.assertTrue(can(volume.name, "read -P 0 0 4k") and can(volume.name, "read -P 0 2047M 4k"))
 
+    def test_a_revert_keeps_the_size_although_the_project_is_beyond_its_quota(self) -> None:
+        volume = new_volume(project="crowded")
+        self.driver.create_volume(volume)
+        snapshot = self.snapshot(volume)
+        self.driver.extend_volume(volume, 3)
+        volume.size = 3
+        self.assertTrue(can(volume.name, "write -P 1 3071M 4k"))
+        weir("tenant", "quota", "crowded", "--size", "2GiB")
+        self.driver.revert_to_snapshot(None, volume, snapshot)
+        self.assertTrue(can(volume.name, "read -P 0 3071M 4k") and can(volume.name, "write 3071M 4k"))
+
+    def test_an_image_whose_connection_has_broken_leaves_a_shared_volume_unused(self) -> None:
+        volume = self.create("shared")
+        weir("volume", "cap", volume.name, "--bandwidth", "64KiB")
+        with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
+            Path(folder, "in").write_bytes(b"\7" * (32 << 20))
+            copy = pool.submit(self.driver.copy_image_to_volume, None, volume, None, f"{folder}/in")
+            while not copy.done() and not can(volume.name, "read -P 7 0 4k"):
+                pass
+            restart("g0")
+            weir("volume", "cap", volume.name, "--bandwidth", "1GiB")
+            copy.result()
+        self.assertTrue(can(volume.name, "read -P 7 0 32M"))
+        self.driver.delete_volume(volume)
+
+    def test_no_image_is_written_to_a_shared_volume_that_a_guest_has(self) -> None:
+        volume = self.create("shared")
+        export = self.attach(volume, "h1")
+        with tempfile.TemporaryDirectory() as folder, self.assertRaises(VolumeBackendAPIException):
+            Path(folder, "in").write_bytes(b"\7" * 4096)
+            self.driver.copy_image_to_volume(None, volume, None, f"{folder}/in")
+        self.assertTrue(can(export, "read -P 0 0 4k") and can(export, "write 0 4k"))
+
+    def test_a_retype_whose_policy_is_refused_changes_nothing(self) -> None:
+        volume = self.create()
+        with self.assertRaises(VolumeBackendAPIException):
+            self.driver.retype(None, volume, {"id": "too wide"}, None, BACK_END)
+        shown = weir("volume", "show", volume.name)
+        self.assertEqual((shown["flash"], shown["compress"]), ("auto", True))
+
     def test_an_image_replaces_what_was_there_and_comes_back_as_raw_whatever_it_looks_like(self) -> None:
         volume = self.create()
         self.assertTrue(can(volume.name, "write -P 7 0 8M"))

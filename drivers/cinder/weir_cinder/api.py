@@ -69,6 +69,16 @@ def split_address(address: str, usual_port: int) -> tuple[str, int]:
     raise WeirError(f"{address!r} is not an address: give HOST or HOST:PORT")
 
 
+def tls_context(directory: Path) -> ssl.SSLContext:
+    """Call this for each connection, so that renewed credentials need no restart."""
+    try:
+        context = ssl.create_default_context(cafile=directory / "ca-cert.pem")
+        context.load_cert_chain(directory / "client-cert.pem", directory / "client-key.pem")
+    except OSError as error:
+        raise WeirError(f"cannot use the credentials in {directory}: {error}") from error
+    return context
+
+
 class Api:
     def __init__(self, addresses: Sequence[str], credentials: Path, patience_seconds: float = 50) -> None:
         if not addresses:
@@ -124,16 +134,6 @@ class Api:
             if tries >= len(self._servers):
                 time.sleep(PAUSE_SECONDS)
 
-    def _context(self) -> ssl.SSLContext:
-        """Reads the files each time, so that renewed credentials need no restart."""
-        directory = self._credentials
-        try:
-            context = ssl.create_default_context(cafile=directory / "ca-cert.pem")
-            context.load_cert_chain(directory / "client-cert.pem", directory / "client-key.pem")
-        except OSError as error:
-            raise WeirError(f"cannot use the credentials in {directory}: {error}") from error
-        return context
-
     def _read_revocations(self) -> set[int]:
         """As in Weir's own roles, a list that is older, damaged or gone takes back no revocation."""
         file = self._credentials / "ca-crl.pem"
@@ -148,7 +148,7 @@ class Api:
         return self._revoked or set()
 
     def _send(self, host: str, port: int, method: str, target: str, body: Json | None, tag: str | None) -> Json:
-        context, revoked = self._context(), self._read_revocations()
+        context, revoked = tls_context(self._credentials), self._read_revocations()
         with (
             socket.create_connection((host, port), CONNECT_SECONDS) as plain,
             context.wrap_socket(plain, server_hostname=SERVER_NAME) as secured,

@@ -1,12 +1,17 @@
 """Cinder's operations in Weir's terms. Nothing is stored here, so several volume services can share one cluster."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
-from .api import Api, Json, plain_name, unless
+from .api import Api, Json, WeirError, plain_name, unless
 from .attachments import Attachments
 from .pools import GIB
 from .settings import Settings
-from .volume import Volume, call_off_creation
+from .volume import OUTDATED, Volume, call_off_creation
+
+# The key of the attachment through which an image is written. It is too long to be a host's.
+IMAGE = "image-" + "0" * 64
 
 
 @dataclass(frozen=True)
@@ -49,6 +54,26 @@ class Backend:
         """It leads to this volume or to none, whoever has the name by then. An API server of 0.3 gives only the name."""
         return str(Volume(self._api, name).seen.get("export", name))
 
+    @contextmanager
+    def writing(self, name: str, gateway: str) -> Iterator[str]:
+        """Yields the export of an attachment of the driver's own. Its end also ends the connections that have broken,
+        which would otherwise keep the volume in use."""
+        volume = Volume(self._api, name)
+
+        def attach() -> Json:
+            volume.detach(IMAGE)
+            volume.look()
+            if volume.attachments:
+                raise WeirError(f"'{name}' is attached, so no image is written to it", "volume_in_use")
+            return volume.attach(IMAGE, {"gateways": [gateway]})
+
+        try:
+            yield volume.decide(attach)["nbd"]["export"]
+        finally:
+            with unless("no_such_volume"):
+                volume.look()
+                volume.decide(lambda: volume.detach(IMAGE))
+
     def grow(self, name: str, size_gib: int) -> None:
         Volume(self._api, name).grow(size_gib * GIB)
 
@@ -73,10 +98,16 @@ class Backend:
             volume.delete_snapshot(snapshot)
 
     def revert(self, name: str, snapshot: str, size_gib: int) -> None:
-        """A rollback gives the volume the snapshot's size, and Cinder expects it to keep its own."""
+        """Cinder expects the volume to keep its size. Until an upgrade has been finished, that takes a second step."""
         volume = self.release(name)
         volume_id = volume.seen["id"]
-        volume.decide(lambda: volume.roll_back(snapshot, volume_id))
+
+        def step() -> None:
+            with unless("needs_upgrade"):
+                return volume.roll_back(snapshot, volume_id, keep_size=True)
+            volume.roll_back(snapshot, volume_id, keep_size=False)
+
+        volume.decide(step)
         if volume.seen["size_bytes"] < size_gib * GIB:
             volume.grow(size_gib * GIB)
 
@@ -91,14 +122,26 @@ class Backend:
 def _apply(volume: Volume, settings: Settings) -> None:
     stripe = settings.stripe or f"4+{settings.copies - 1}"
     caps = {"ops_per_second": settings.ops_per_second, "bytes_per_second": settings.bytes_per_second}
+    first_flash = volume.seen.get("flash", "auto")
+
+    def set_flash(flash: str) -> None:
+        if volume.seen.get("flash", "auto") != flash:
+            volume.set("flash", {"flash": flash})
 
     def step() -> None:
-        if volume.seen.get("flash", "auto") != settings.flash:
-            volume.set("flash", {"flash": settings.flash})
+        # Only more flash and a policy can be refused, so they come first. Flash is the one that can be given back.
+        if settings.flash == "always":
+            set_flash(settings.flash)
+        try:
+            if (volume.seen["copies"], volume.seen["stripe"] or "none") != (settings.copies, stripe):
+                volume.set("policy", {"copies": settings.copies, "stripe": stripe})
+        except WeirError as error:
+            if error.code not in OUTDATED:
+                set_flash(first_flash)
+            raise
+        set_flash(settings.flash)
         if volume.seen.get("compress", True) != settings.compress:
             volume.set("compression", {"compress": settings.compress})
-        if (volume.seen["copies"], volume.seen["stripe"] or "none") != (settings.copies, stripe):
-            volume.set("policy", {"copies": settings.copies, "stripe": stripe})
         if any(volume.seen["caps"][key] != cap for key, cap in caps.items()):
             # No type sets a burst, so it is an operator's. The API would lift one that is left out.
             volume.set("caps", volume.seen["caps"] | caps)

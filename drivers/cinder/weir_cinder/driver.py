@@ -224,7 +224,8 @@ class WeirDriver(driver.VolumeDriver):
             image_utils.fetch_to_raw(context, image_service, image_id, raw, block, size=volume.size, run_as_root=False)
             if not any(it.host for it in _present_records(volume)):
                 self._backend.release(volume.name)
-            self._images.write(Path(raw), self._backend.export_of(volume.name))
+            with self._backend.writing(volume.name, self._images.gateway()) as export:
+                self._images.write(Path(raw), export)
 
     @_translated()
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any, image_meta: Json) -> None:

@@ -80,8 +80,9 @@ class Volume:
         """Ends all attachments. Weir refuses that for as long as a host has not said goodbye."""
         self._once_unused("DELETE", "attachments", query=self._unchanged() | {"if_unused": "true"})
 
-    def roll_back(self, snapshot: str, volume_id: str) -> None:
-        body = {"snapshot": snapshot, "volume_id": volume_id}
+    def roll_back(self, snapshot: str, volume_id: str, keep_size: bool) -> None:
+        body: Json = {"snapshot": snapshot, "volume_id": volume_id}
+        body |= {"keep_size": True} if keep_size else {}
         self.seen = self._once_unused("POST", "rollback", body=body, query=self._unchanged())
 
     def delete(self) -> None:
