@@ -226,7 +226,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An added cell had no mover and no target](bugs/added-cell-has-no-mover.md)
 - [Weir's advice let a guest have another tenant's disk imported](bugs/advice-imported-another-disk.md)
 - [An instant restore hung when it was pointed at a read-only copy](bugs/again-to-a-read-only-copy.md)
-- [A volume that is always on flash falls to spindles](bugs/always-on-flash-falls-to-spindles.md)
+- [A volume that was always on flash fell to spindles](bugs/always-on-flash-falls-to-spindles.md)
 - [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [The API's import could never succeed](bugs/api-import-never-worked.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
@@ -264,9 +264,11 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Cinder moved a guest onto an attachment that the guest's own write ended](bugs/cinder-doomed-attachment.md)
 - [Cinder deleted a volume under a guest whose gateway was silent](bugs/cinder-ends-a-waiting-guest.md)
 - [Cinder was told of room that its volumes could not use](bugs/cinder-free-space.md)
+- [Cinder's image left a shared volume undeletable](bugs/cinder-image-keeps-a-shared-volume.md)
 - [A late request of the Cinder driver took a running guest's disk](bugs/cinder-late-requests.md)
 - [A rebuild from a snapshot kept bytes that were written later](bugs/cinder-rebuild-keeps-bytes.md)
 - [Retypes in Cinder let a second guest take the disk, failed, or erased a burst](bugs/cinder-retypes.md)
+- [Cinder's revert shrank a volume](bugs/cinder-revert-shrinks-a-volume.md)
 - [The Cinder driver believed an API server whose key was revoked](bugs/cinder-revoked-server.md)
 - [Cinder's upload left a volume that could not be deleted](bugs/cinder-upload-keeps-its-volume.md)
 - [A short pause of the controller disconnected a shared volume's only client (P50)](bugs/claim-granted-twice.md)
@@ -292,6 +294,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A gateway did not use the credit that status showed](bugs/credit-under-pressure.md)
 - [A crew waited for a thread that had never begun](bugs/crew-waited-for-a-thread-that-never-began.md)
 - [CreateVolume changed a volume that it should have refused](bugs/csi-changes-an-existing-volume.md)
+- [CSI fenced a node that was reconnecting](bugs/csi-fences-a-reconnecting-node.md)
+- [CSI took no snapshot during a drain](bugs/csi-takes-no-snapshot-during-a-drain.md)
 - [Damage under a hydrating guest went unreported](bugs/damage-under-a-guest-was-unreported.md)
 - [A damaged standby was mended only if its cell had room for it twice](bugs/damaged-standby-needs-room-twice.md)
 - [What waited for one cell held up the others (P52)](bugs/dead-cell-holds-room.md)
@@ -524,6 +528,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The Proxmox plugin's late requests took a guest's disk or a new snapshot (P96, P97)](bugs/proxmox-late-requests.md)
 - [The Proxmox plugin ended a waiting guest's attachment, and stopped a rollback halfway (P40, P96, P97)](bugs/proxmox-leftover-attachments.md)
 - [A path that was down at a Proxmox activation was never added](bugs/proxmox-missing-path.md)
+- [Proxmox still rolled back half a VM](bugs/proxmox-overlooks-a-disk-in-a-rollback.md)
 - [Parallel clones of one Proxmox template failed (P96)](bugs/proxmox-parallel-clones.md)
 - [A Proxmox disk's path led to another guest's disk (P96, P97)](bugs/proxmox-path.md)
 - [Proxmox rolled back half a VM](bugs/proxmox-rolls-back-half-a-vm.md)
@@ -597,6 +602,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After a wrong store, the right one was refused (M9)](bugs/right-store-refused.md)
 - [One node's key could delete every piece, or stop the cell until a restore (S2)](bugs/rogue-node.md)
 - [A gateway that slept through a rollback served the old volume (W3)](bugs/rollback-and-old-owner.md)
+- [A tenant grew a fast volume by rolling back](bugs/rollback-grows-a-fast-volume.md)
 - [A backup was of what came after its command (F1)](bugs/rollback-overtook-a-backup.md)
 - [A tenant's admin passed its quota by rolling back](bugs/rollback-passes-quota.md)
 - [Room in a bucket was never freed after a damaged backup or a lost cluster](bugs/room-in-a-bucket-was-never-freed.md)
