@@ -32,8 +32,10 @@ fn with_disk(movers: usize) -> (Site, Disk) {
     let site = Site::new(0, Shape { movers, ..Shape::roomy(5) });
     let disk = site.create("disk", 40 * MIB + 512);
     site.scribble(&disk, 20);
-    [0, 16 * MIB, 40 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 512));
-    [MIB, 17 * MIB, 33 * MIB].into_iter().for_each(|at| write(&site, &disk, at, 4096));
+    // A part of a block is merged with the rest later, after which that block counts as changed.
+    [(0, 4096), (16 * MIB, 4096), (40 * MIB, 512)]
+        .into_iter()
+        .for_each(|(at, bytes)| write(&site, &disk, at, bytes));
     (site, disk)
 }
 
