@@ -19,6 +19,7 @@ use weir_core::compat::{self, FIRST_VERSION, VERSION};
 use crate::sampler::{Examples, Sampler, Stop};
 use crate::variants::Variants;
 
+const MOST_SHIFT: u8 = 4;
 const MAX_LINES_SHOWN: usize = 12;
 const MAX_CHARS_SHOWN: usize = 400;
 
@@ -32,12 +33,12 @@ pub struct Samples {
 impl Samples {
     /// Adds samples of a type, and describes all that it is made of. Returns false if this version lacks the type.
     pub fn of<T: Serialize + Deserialize<'static>>(&mut self, name: &str) -> bool {
-        let (mut variants, mut count) = (Variants::default(), 0);
+        let (mut variants, mut count, mut shift) = (Variants::default(), 0, 0);
         loop {
-            let mut sampler = Sampler::new(&self.examples, &mut variants);
+            let mut sampler = Sampler::new(&self.examples, &mut variants, shift);
             match compat::with_format(self.version, || sampler.make::<T>()) {
                 Ok(value) => {
-                    count += 1;
+                    (count, shift) = (count + 1, 0);
                     let (shape, definitions) = sampler.finish();
                     let bytes = &*compat::encode(&value).leak();
                     let again = compat::decode::<T>(bytes).map(|decoded| compat::encode(&decoded));
@@ -47,6 +48,11 @@ impl Samples {
                 }
                 Err(Stop::LaterAddition) if variants.rule_out_innermost() => {}
                 Err(Stop::LaterAddition) => return false,
+                // The numbers that are made up begin again after a hundred, which may be within a range.
+                Err(Stop::Refused(_)) if shift < MOST_SHIFT => {
+                    variants.give_up_sample();
+                    shift += 1;
+                }
                 Err(Stop::Refused(why)) => panic!(
                     "no sample of {name} can be made up: {why}. If one of its parts checks its values, add that to `Examples`"
                 ),

@@ -79,12 +79,12 @@ pub struct Sampler<'a> {
 }
 
 impl<'a> Sampler<'a> {
-    pub fn new(examples: &'a Examples, variants: &'a mut Variants) -> Self {
+    pub fn new(examples: &'a Examples, variants: &'a mut Variants, count: u8) -> Self {
         Self {
             examples,
             variants,
             example: &[],
-            count: 0,
+            count,
             place: Vec::new(),
             shape: None,
             definitions: Vec::new(),

@@ -42,6 +42,11 @@ impl Variants {
         }
     }
 
+    pub fn give_up_sample(&mut self) {
+        self.chosen.clear();
+        self.entered.clear();
+    }
+
     /// Gives up the sample, because the variant that it is in belongs to a later version. Returns false if it is in none
     /// that could be done without.
     pub fn rule_out_innermost(&mut self) -> bool {
