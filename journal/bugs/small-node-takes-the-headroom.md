@@ -5,6 +5,8 @@ and writes were refused. Cells with 24 or 36 spindles a node were still repaired
 
 **The cause.** `measure_members` lowers the largest piece to suit the new node. `Account::measure` then lowers each spindle's allowance for odd room, although the large pieces are still stored.
 
-**It is open.** No fix has been tried. The allowance should follow the largest piece that is stored, as `held_back_bytes` does. The accounts must then be measured again whenever that changes, also while a new leader loads its extents.
+**The fix.** The allowance follows the largest piece that is stored or may be, as `held_back_bytes` does. The space map measures its accounts again whenever that changes, so the order in which a new leader loads nodes and extents does not matter.
 
-**The test.** `spindles_keep_their_allowance_for_odd_room_while_large_pieces_are_stored`, among the placement's tests of admission, is expected to fail. It shows the room that the space map wrongly offers, and not the failed repair, which took gigabytes of data.
+**The cost.** The small node's own spindles get the large allowance too, until the last large piece has gone.
+
+**The test.** `spindles_keep_their_allowance_for_odd_room_while_large_pieces_are_stored` is among the placement's tests of admission. It shows the room that the space map offered, and not the failed repair, which took gigabytes of data and has not been run again.

@@ -171,8 +171,17 @@ impl SpaceMap {
     /// Pieces cannot be split, so every node holds back room for one of the largest. Saying how large they
     /// will be keeps free space from dropping when the first arrives. Larger pieces are still handled.
     pub fn set_largest_piece(&mut self, bytes: u64) {
-        self.largest_piece_bytes = bytes;
-        self.accounts.iter_mut().for_each(|account| account.measure(bytes));
+        self.changing_sizes(|map| map.largest_piece_bytes = bytes);
+    }
+
+    /// The spindles' allowance for odd room follows the largest piece that is stored or may be, since a repair must fit any.
+    fn changing_sizes(&mut self, change: impl FnOnce(&mut Self)) {
+        let before = self.held_back_bytes();
+        change(self);
+        let bytes = self.held_back_bytes();
+        if bytes != before {
+            self.accounts.iter_mut().for_each(|account| account.measure(bytes));
+        }
     }
 
     /// Adds a node or updates its description. What it holds stays.
@@ -182,7 +191,7 @@ impl SpaceMap {
         if domain == next {
             self.by_width.values_mut().for_each(|of_width| of_width.grow_to(next + 1));
         }
-        let largest_piece_bytes = self.largest_piece_bytes;
+        let largest_piece_bytes = self.held_back_bytes();
         let account = self.account_mut(node);
         let moves_pieces = account.domain != domain && account.piece_bytes > 0;
         account.spindle_bytes = spec.capacity_bytes;
@@ -229,14 +238,14 @@ impl SpaceMap {
     /// records a fact.
     pub fn add(&mut self, nodes: impl IntoIterator<Item = NodeId>, piece_bytes: u64) {
         let nodes = sorted(nodes);
-        self.piece_sizes.insert(piece_bytes);
+        self.changing_sizes(|map| map.piece_sizes.insert(piece_bytes));
         self.add_group(nodes, Group { extents: 1, piece_bytes });
     }
 
     /// Undoes an [`Self::add`] with the same arguments.
     pub fn remove(&mut self, nodes: impl IntoIterator<Item = NodeId>, piece_bytes: u64) {
         let nodes = sorted(nodes);
-        self.piece_sizes.remove(piece_bytes);
+        self.changing_sizes(|map| map.piece_sizes.remove(piece_bytes));
         self.remove_group(nodes, Group { extents: 1, piece_bytes });
     }
 

@@ -174,7 +174,6 @@ fn under_the_floor_a_stripe_replaces_copies_only_if_it_gives_back_all_that_it_ta
 
 /// The controller lowers the size of new pieces when a small node joins.
 #[test]
-#[should_panic(expected = "room is offered that the stored pieces cannot use")]
 fn spindles_keep_their_allowance_for_odd_room_while_large_pieces_are_stored() {
     let (mut map, nodes) = (SpaceMap::new(LARGEST), [0, 1].map(NodeId));
     for node in nodes {
