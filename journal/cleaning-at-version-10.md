@@ -36,8 +36,7 @@ We ran the 71 scenarios of capacity, cleaning, full cells and the metadata's roo
 | One output a round, which stops before a victim that does not fit whole | 6 |
 | Up to eight outputs for thin garbage, each filled to its end, and no stripe that would grow as copies | 1 |
 
-The first turned thin garbage into the padding of stripes, as the old cleaner once had. What is left is a volume with one block in each leaf, on a cell that is wholly full.
-Moving its leaves stores about as many index pages again, and the counts of pages that told the old cleaner when to wait are gone. Finishing the upgrade ends that.
+The first turned thin garbage into the padding of stripes, as the old cleaner once had. A volume with one block in each leaf, on a cell that is wholly full, [was mended later](bugs/sweeping-a-sparse-volume.md).
 The sweeper also reads whole victims, however few of their slots are live.
 
 ## What the conversion found

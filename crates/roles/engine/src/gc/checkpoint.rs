@@ -83,6 +83,8 @@ pub struct Checkpointer {
     last_root: RefCell<Root>,
     serial: Cell<u64>,
     last_at: Cell<Instant>,
+    /// How many slots have been appended since the last checkpoint began.
+    pub(super) last_slots: Cell<u32>,
     is_requested: Cell<bool>,
     /// How many checkpoints have begun and not been committed. One that fails or is cancelled counts for good.
     unfinished: Cell<u32>,
@@ -114,6 +116,7 @@ impl Checkpointer {
         };
         extents.checkpoint_size.get_or_init(|| Box::new(size));
         Self {
+            last_slots: Cell::new(0),
             last_at: ownership.host.now().into(),
             ownership,
             extents,
@@ -383,6 +386,7 @@ impl Checkpointer {
         }
         assert!(!self.ownership.info.is_snapshot, "a snapshot has no log to store its pages in");
         let (image, keeping) = (self.map.borrow_mut().image(), self.ownership.limits.keeping());
+        self.last_slots.take();
         self.unsaved_records.take();
         self.trimmed_leaves.take();
         self.is_requested.set(false);
@@ -522,6 +526,7 @@ impl Checkpointer {
         heat: Heat,
         to: &mut Destination<'_>,
     ) -> Result<Vec<Location>, IoError> {
+        self.last_slots.update(|it| it.saturating_add((slots.len() / SLOT_BYTES) as u32));
         let mut locations = match to {
             Destination::Log => Vec::new(),
             Destination::BelowCut(remainder, timeout) => remainder.append(&mut slots, heat, *timeout).await,

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::{BLOCK_BYTES, MAX_STORED_SLOTS};
@@ -25,6 +26,7 @@ use super::output::Output;
 use crate::error::IoError;
 use crate::extents::{Extents, Location, OpenError, Stage};
 use crate::fetch::{ExtentReader, ReadOptions};
+use crate::map::page::PageKey;
 use crate::map::{Move, OutOfReach, PagedMap, PassedOver, leaves_of, page};
 use crate::ownership::Ownership;
 
@@ -42,6 +44,8 @@ const MOST_VICTIMS: usize = 256;
 const FEWEST_MERGED: usize = 16;
 const READS_AT_ONCE: usize = 8;
 const ADOPTIONS_AT_ONCE: usize = 512;
+const PAGES_AT_ONCE: usize = 64;
+const MOST_PAGES_SORTED: usize = 1 << 16;
 
 pub struct Sweeper {
     pub(super) ownership: Rc<Ownership>,
@@ -102,8 +106,16 @@ struct Round<'a> {
     /// more and shorter ones.
     is_to_be_filled: bool,
     moves: Vec<Move>,
-    has_moved_pages: Cell<bool>,
-    lost_pages: PassedOver,
+    pages: &'a Pages,
+}
+
+/// The pages of the map that the victims have. They are stored again in the order of their keys, since each checkpoint also stores
+/// the index page of every leaf in it. In a thin volume those would otherwise take as much room as the victims give back.
+#[derive(Default)]
+struct Pages {
+    found: RefCell<Vec<(PageKey, Location)>>,
+    are_any_moved: Cell<bool>,
+    lost: PassedOver,
 }
 
 impl Sweeper {
@@ -121,12 +133,10 @@ impl Sweeper {
                 !self.setbacks.extents.take().is_empty() | self.setbacks.too_many_slots.take().is_some();
             return Ok(if had_setbacks { Swept::Failed } else { Swept::Nothing });
         }
-        let (mut read, mut has_moved) = (0, false);
+        let (mut read, mut has_moved, pages) = (0, false, &Pages::default());
         while read < victims.len() {
-            let (output, moves, has_moved_pages, lost_pages, is_to_be_filled) = Default::default();
-            let victims = &victims[read..];
-            let mut round =
-                Round { sweeper: self, victims, output, moves, has_moved_pages, lost_pages, is_to_be_filled };
+            let (victims, (output, moves, is_to_be_filled)) = (&victims[read..], Default::default());
+            let mut round = Round { sweeper: self, victims, output, moves, pages, is_to_be_filled };
             let copied = round.copy().await;
             if let Some(output) = &round.output {
                 self.conclude(output, if copied.is_some() { &round.moves } else { &[] }).await?;
@@ -134,10 +144,12 @@ impl Sweeper {
             self.map.check_sound()?;
             // The room that the rest lacks may be what the checkpoint gives back.
             let Some(done) = copied else { break };
-            has_moved |= !round.moves.is_empty() || round.has_moved_pages.get();
+            has_moved |= !round.moves.is_empty();
             read += done;
         }
-        if has_moved {
+        self.evacuate(pages).await;
+        self.map.check_sound()?;
+        if has_moved || pages.are_any_moved.get() {
             self.checkpointer.checkpoint().await?;
         } else if read == 0 {
             return Ok(Swept::Failed);
@@ -203,10 +215,12 @@ impl Sweeper {
             victims.retain(|it| it.gain_per_slot() >= least * it.expansion);
             victims.sort_by(|one, other| other.gain_per_slot().total_cmp(&one.gain_per_slot()));
         }
+        // The sparsest victims of a thin volume are its last checkpoints. A round of those alone stores as much again.
+        let thin_slots = THIN_ROUND_SLOTS + 2 * self.checkpointer.last_slots.get();
         let (mut slots, mut freed_slots) = (0, 0);
         let is_needed = |victim: &&Victim| {
             // Garbage that is spread thinly takes several outputs to pay for one checkpoint.
-            let is_thin = !is_merging && freed_slots < THIN_ROUND_SLOTS;
+            let is_thin = !is_merging && freed_slots < thin_slots;
             let fits =
                 slots + victim.live_slots <= self.most_slots() * if is_thin { MOST_OUTPUTS } else { 1 };
             let is_needed = slots == 0 || (fits && (is_thin || excess > 0.0 || slots < WORTHWHILE_SLOTS));
@@ -248,6 +262,34 @@ impl Sweeper {
             self.checkpointer.checkpoint_if_due().await.ok()?;
         }
         Some(())
+    }
+
+    /// Has the next checkpoints store those of the pages again that are live.
+    async fn evacuate(&self, pages: &Pages) -> Option<()> {
+        let mut found = pages.found.take();
+        found.sort_by_key(|(key, _)| key.blocks().start);
+        for some in found.chunks(PAGES_AT_ONCE) {
+            let moves = try_join_all(some.iter().map(|&(key, at)| self.evacuate_one(pages, key, at)));
+            self.unless_cut(moves).await?.ok()?;
+            self.checkpointer.checkpoint_if_due().await.ok()?;
+        }
+        Some(())
+    }
+
+    async fn evacuate_one(&self, pages: &Pages, key: PageKey, at: Location) -> Result<(), IoError> {
+        // The index page alone says whether a leaf is the current one.
+        let _pin = self.map.borrow().pin(leaves_of(&(key.blocks().start..key.blocks().start + 1)));
+        loop {
+            let evacuated = self.map.borrow_mut().evacuate(key, at);
+            match evacuated {
+                Err(missing) if !pages.lost.contains(missing) => {
+                    self.map.load_unless_lost(missing, &pages.lost, OutOfReach::PassOver).await?;
+                }
+                _ => break,
+            }
+        }
+        pages.are_any_moved.update(|are| are || self.map.borrow().stored_at(key) == Ok(Some(at)));
+        Ok(())
     }
 
     /// Every long wait of a round goes through this, except for a checkpoint and for calls to the controller.
@@ -303,6 +345,9 @@ impl Round<'_> {
                 let to = sweeper.unless_cut(output.push(slot, heat)).await?.ok()?;
                 self.moves.push(Move { block, from, to });
             }
+            if self.pages.found.borrow().len() >= MOST_PAGES_SORTED {
+                sweeper.evacuate(self.pages).await?;
+            }
             sweeper.ownership.host.yield_now().await;
             sweeper.checkpointer.checkpoint_if_due().await.ok()?;
         }
@@ -314,43 +359,31 @@ impl Round<'_> {
         self.sweeper.extents.refresh(victim).await.ok().map(|()| true)
     }
 
-    /// Returns the live blocks among the slots. Live pages are not moved, and the next checkpoint stores them again.
+    /// Returns the live blocks among the slots. Their pages are only noted.
     async fn find_survivors(
         &self,
         victim: ExtentNumber,
         slots: &[(Location, Revealed)],
     ) -> Option<Vec<(u64, Location, Bytes)>> {
         let Sweeper { ownership, extents, map, .. } = self.sweeper;
-        let (mut blocks, mut pages) = (Vec::new(), Vec::new());
+        let mut blocks = Vec::new();
         for (at, slot) in slots {
             match slot.record(0, extents.creator_of(victim)) {
                 Some(Record::Block(block)) => blocks.push((block, *at, slot)),
-                Some(Record::Pages) => {
-                    pages.extend(page::unpack(&slot.block(0)).ok()?.iter().map(|it| (it.key, *at)))
-                }
+                Some(Record::Pages) => self
+                    .pages
+                    .found
+                    .borrow_mut()
+                    .extend(page::unpack(&slot.block(0)).ok()?.iter().map(|it| (it.key, *at))),
                 _ => {}
             }
-        }
-        for (key, at) in pages {
-            // The index page alone says whether a leaf is the current one.
-            let _pin = map.borrow().pin(leaves_of(&(key.blocks().start..key.blocks().start + 1)));
-            loop {
-                let evacuated = map.borrow_mut().evacuate(key, at);
-                match evacuated {
-                    Err(missing) if !self.lost_pages.contains(missing) => {
-                        map.load_unless_lost(missing, &self.lost_pages, OutOfReach::PassOver).await.ok()?;
-                    }
-                    _ => break,
-                }
-            }
-            self.has_moved_pages.update(|has| has || map.borrow().stored_at(key) == Ok(Some(at)));
         }
         // A block that is deferred to this very slot is moved without its leaf, which may be lost.
         let needing_leaves =
             blocks.iter().filter(|&&(block, at, _)| map.borrow().deferred_at(block) != Some(at));
         let ranges = Vec::from_iter(needing_leaves.map(|&(block, ..)| block..block + 1));
         let _pins =
-            map.pin_what_is_left(ranges.into_iter(), &self.lost_pages, OutOfReach::PassOver).await.ok()?;
+            map.pin_what_is_left(ranges.into_iter(), &self.pages.lost, OutOfReach::PassOver).await.ok()?;
         blocks.retain(|&(block, at, _)| map.borrow().locate_for_read(block) == Ok(Some(at)));
         Some(
             blocks

@@ -342,7 +342,6 @@ fn a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf() {
 }
 
 #[test]
-#[should_panic(expected = "an overwrite was refused or had no answer")]
 fn a_full_cell_takes_overwrites_of_such_a_volume_before_the_finish_of_an_upgrade() {
     check_takes_overwrites_of_blocks_at(16 << 20, Cluster::before_upgrade);
 }
