@@ -133,8 +133,15 @@ impl SpaceMap {
             self.admit_change(after, mode).and_then(|()| self.check_floors(&now, after, protected))
         };
 
-        let freest = candidates.freest();
-        let after_freest = Headroom::new(self, WhatIf { taking: &freest, ..base });
+        let plain = candidates.freest();
+        let after_plain = Headroom::new(self, WhatIf { taking: &plain, ..base });
+        let sparing = self
+            .sparing_stripes(request, &candidates, &after_plain)
+            .filter(|taking| admit(&Headroom::new(self, WhatIf { taking, ..base })).is_ok());
+        let (freest, after_freest) = match &sparing {
+            Some(taking) => (taking, Headroom::new(self, WhatIf { taking, ..base })),
+            None => (&plain, after_plain),
+        };
         let capacity: i128 = self.members().map(|(_, account)| i128::from(account.capacity_bytes)).sum();
         let shares =
             candidates.shares(after_freest.bytes().level(width) * width as i128 * AMPLE_ONE_IN > capacity);
@@ -168,6 +175,17 @@ impl SpaceMap {
         };
         nodes.shuffle(rng);
         Ok(nodes)
+    }
+
+    /// Where most stripes share the same domains, the others are the freest and yet have no room to spare: it is all that those
+    /// stripes can be rebuilt on. Returns a choice among the shared domains, if that leaves the scarcest scheme more room.
+    fn sparing_stripes(&self, request: Request, candidates: &Candidates, after: &Headroom) -> Option<Nodes> {
+        let schemes = || request.protected.iter().map(|it| it.scheme);
+        let scarcest = schemes().min_by_key(|&it| after.free_bytes(it)).filter(|it| it.data_pieces() > 1)?;
+        let taking = candidates.freest_within(&after.bytes().tightest(scarcest.width()));
+        let other = Headroom::new(self, WhatIf { taking: &taking, ..after.change });
+        let is_better = schemes().all(|it| other.free_bytes(it) > after.free_bytes(scarcest));
+        is_better.then(|| taking.clone())
     }
 
     /// Tells apart the reasons for having too few domains to choose from.

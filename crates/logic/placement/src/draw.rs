@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use weir_core::NodeId;
 
 use crate::bound::water_level;
+use crate::space_map::demand::Domain;
 use crate::{Nodes, Request, SpaceMap};
 
 /// A node is given at most about this many times the writes that its spindles would earn it. Without a cap,
@@ -24,6 +25,7 @@ pub(crate) struct Candidates {
 }
 
 struct Candidate {
+    domain: Domain,
     nodes: Range<usize>,
     room_bytes: u64,
     spindles: u64,
@@ -46,6 +48,7 @@ impl Candidates {
         for members in able.chunk_by(|a, b| a.1.domain == b.1.domain) {
             let rooms = members.iter().map(|(_, account)| account.free_bytes().saturating_sub(held_back));
             domains.push(Candidate {
+                domain: members[0].1.domain,
                 nodes: start..start + members.len(),
                 room_bytes: rooms.fold(0, u64::saturating_add),
                 spindles: members.iter().map(|(_, account)| u64::from(account.spindles)).sum(),
@@ -73,6 +76,12 @@ impl Candidates {
     pub fn freest_but(&self, left_out: usize) -> Option<Nodes> {
         let domains = self.domains.get(left_out..left_out + self.width)?;
         Some(domains.iter().map(|domain| self.nodes[domain.nodes.start].0).collect())
+    }
+
+    /// Returns the freest in the `set`, and as few others as it takes.
+    pub fn freest_within(&self, set: &[Domain]) -> Nodes {
+        let those = |is_within| self.domains.iter().filter(move |it| set.contains(&it.domain) == is_within);
+        those(true).chain(those(false)).take(self.width).map(|it| self.nodes[it.nodes.start].0).collect()
     }
 
     /// Returns a weight for each domain. None is more than one `width`th of their sum.
