@@ -24,6 +24,18 @@ pub struct Holding {
     pub has_lost_blocks: Added<10, ()>,
     /// About how many runs of consecutive slots the blocks lie in.
     pub runs: Added<10, u64>,
+    pub in_parent: Added<12, InParent>,
+}
+
+/// What a version needs of its parent's extents, as it is stored there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InParent {
+    /// The likeliest figure, for one copy and with its share of the indexes.
+    pub stored_bytes: u64,
+    /// It may be far off until those extents have been counted, which a review begins.
+    pub is_in_doubt: bool,
+    /// Some of it is log, and will shrink when that is flushed.
+    pub has_log: bool,
 }
 
 impl Holding {
@@ -50,6 +62,7 @@ impl Holding {
             parent_bytes: self.kept_bytes,
             has_lost_blocks: self.has_lost_blocks,
             runs: self.runs,
+            in_parent: Added::default(),
         }
     }
 }

@@ -179,6 +179,7 @@ impl ControllerState {
             versions.tell_readers_of_replacement(cx, sessions, volumes, &call, creator, output.clone());
         self.jobs.keep_replaced(self.cx.now, &self.sessions, told, replaced);
         self.volumes.set_garbage(volume, call.garbage);
+        self.versions.consider_heirs_for_review(&self.volumes, volume);
         // Its next number must stay above those of the sources.
         self.volumes.save_volume(&mut self.cx, volume);
         if is_finished {

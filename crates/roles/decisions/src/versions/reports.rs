@@ -92,11 +92,22 @@ impl Versions {
         let (kept, needed_bytes) = (volumes[from].kept, volumes[heir].record.holding.parent_bytes);
         // The two figures are from different times until both have been measured.
         let bytes = held_bytes(volumes, from).saturating_sub(needed_bytes);
-        Freed {
-            bytes,
-            raw_bytes: share_of(kept.raw_bytes, bytes, kept.plain_slots() * BLOCK_BYTES as u64),
-            is_being_measured: !self.is_measured(volumes, from) || !self.is_measured(volumes, heir),
-        }
+        let is_being_measured = !self.is_measured(volumes, from) || !self.is_measured(volumes, heir);
+        let is_in_doubt = self.is_need_in_doubt(volumes, heir);
+        let in_bytes = |slots| slots * BLOCK_BYTES as u64;
+        let raw_bytes = match volumes[heir].record.holding.in_parent.get() {
+            Some(needed)
+                if kept.plain_slots() > kept.slots
+                    && !is_being_measured
+                    && !(needed.has_log && is_in_doubt) =>
+            {
+                let freed_bytes = in_bytes(volumes[from].live_slots()).saturating_sub(needed.stored_bytes);
+                share_of(kept.raw_bytes, freed_bytes, in_bytes(kept.slots))
+            }
+            // That is right if all blocks compress alike.
+            _ => share_of(kept.raw_bytes, bytes, in_bytes(kept.plain_slots())),
+        };
+        Freed { bytes, raw_bytes, is_being_measured: is_being_measured || is_in_doubt }
     }
 }
 

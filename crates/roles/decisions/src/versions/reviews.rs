@@ -33,16 +33,36 @@ impl Versions {
 
     /// Whether the version's holding is current, as far as anything depends on it.
     pub(super) fn is_measured(&self, volumes: &Volumes, id: VolumeId) -> bool {
-        let (tree, measured) = (&self.tree, volumes[id].record.holding.keeping);
-        let could_inherit = || tree[id].parent().is_some_and(|parent| tree.children(parent).nth(2).is_none());
-        let keeping = tree.keeping(id);
-        measured == keeping || (measured.from == keeping.from && !could_inherit())
+        let (measured, keeping) = (volumes[id].record.holding.keeping, self.tree.keeping(id));
+        measured == keeping || (measured.from == keeping.from && self.parent_to_inherit(id).is_none())
+    }
+
+    /// Returns the version's parent, if one deletion could make it that one's heir.
+    fn parent_to_inherit(&self, id: VolumeId) -> Option<VolumeId> {
+        self.tree[id].parent().filter(|&parent| self.tree.children(parent).nth(2).is_none())
+    }
+
+    /// Whether what it needs of its parent's compressed extents may be far from what it has said.
+    pub(super) fn is_need_in_doubt(&self, volumes: &Volumes, id: VolumeId) -> bool {
+        let said = volumes[id].record.holding.in_parent.get();
+        let Some((said, parent)) = said.zip(self.parent_to_inherit(id)) else { return false };
+        let kept = volumes[parent].kept;
+        kept.plain_slots() > kept.slots
+            && if said.has_log { kept.sealed_log_slots() == 0 } else { said.is_in_doubt }
+    }
+
+    /// Call this when a snapshot's log has been flushed.
+    pub fn consider_heirs_for_review(&mut self, volumes: &Volumes, parent: VolumeId) {
+        let children: Vec<VolumeId> = self.tree.children(parent).take(2).collect();
+        children.into_iter().for_each(|child| self.consider_for_review(volumes, child));
     }
 
     fn needs_review(&self, volumes: &Volumes, id: VolumeId) -> bool {
-        volumes
-            .get(id)
-            .is_some_and(|volume| volume.record.info.is_flattening || !self.is_measured(volumes, id))
+        volumes.get(id).is_some_and(|volume| {
+            volume.record.info.is_flattening
+                || !self.is_measured(volumes, id)
+                || self.is_need_in_doubt(volumes, id)
+        })
     }
 
     pub fn are_all_measured(&self, volumes: &Volumes) -> bool {

@@ -24,7 +24,7 @@ use crate::map::{PagedMap, Summary};
 use crate::ownership::Ownership;
 
 /// To free anything costs a checkpoint or an index of a few slots, so less garbage than this is left alone, and never reported.
-const FLOOR_SLOTS: u32 = 16;
+pub(super) const FLOOR_SLOTS: u32 = 16;
 /// An extent is worth [counting](super::counting) once its garbage is in doubt by one part in this many of its length. That is
 /// half of the thinnest garbage that is worth a merge.
 const DOUBTFUL_ONE_IN: u64 = 128;
@@ -346,7 +346,7 @@ impl Accounting {
         }
     }
 
-    fn of_run(&self, Run { births, extents: run, has_log }: &Run) -> Vec<Kept> {
+    pub(super) fn of_run(&self, Run { births, extents: run, has_log }: &Run) -> Vec<Kept> {
         let (map, table, now) = (self.map.borrow(), self.extents.all(), self.ownership.host.now());
         let sizes = Vec::from_iter(run.iter().map(|it| (it.extent.id.number, entries_of(it.contents))));
         // While a flush is unfinished, the counts of its sources include what it has copied.
@@ -462,13 +462,18 @@ impl Accounting {
             .cold_entries()
             .into_iter()
             .map(|it| it.extent.shape.slots().div_ceil(MAX_CALL_SLOTS));
-        Holding { runs: Added::always(in_log + cold.map(u64::from).sum::<u64>()), ..summary.holding(keeping) }
+        Holding {
+            runs: Added::always(in_log + cold.map(u64::from).sum::<u64>()),
+            in_parent: self.in_parent(keeping),
+            ..summary.holding(keeping)
+        }
     }
 
     /// Tells the controller what the version holds and could give back, going by the extents that it keeps now. A snapshot also
     /// has its dead extents deleted, which takes no room and waits for nothing.
     pub(super) async fn review(&self) -> Result<Garbage, IoError> {
         let Ownership { info, epoch, limits, .. } = &*self.ownership;
+        self.refresh_log_of_parent().await?;
         let dead = self.measure().0.into_iter().filter(|it| it.is_dead && info.is_snapshot);
         let delete = Vec::from_iter(dead.map(|it| it.number));
         self.extents.remove(&delete);

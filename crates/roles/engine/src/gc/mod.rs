@@ -22,6 +22,7 @@ mod merge;
 mod output;
 mod pace;
 mod packing;
+mod parent;
 mod pieces;
 mod refit;
 mod replacing;

@@ -131,10 +131,16 @@ impl<'a> MixedDisk<'a> {
     }
 
     pub fn keep_a_snapshot_for(&self, time: Duration) {
-        let name = format!("{}@brief", self.name);
-        take_snapshot(self.cluster, &name);
+        let name = self.take_snapshot("brief");
         self.cluster.world.run_for(time);
         delete_snapshot(self.cluster, name);
+    }
+
+    /// Returns the snapshot's full name.
+    pub fn take_snapshot(&self, name: &str) -> String {
+        let name = format!("{}@{name}", self.name);
+        take_snapshot(self.cluster, &name);
+        name
     }
 
     #[track_caller]

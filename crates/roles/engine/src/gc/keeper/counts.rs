@@ -1,7 +1,7 @@
 //! Has extents [counted](crate::gc::counting) while too much of a version's garbage is in doubt. That goes on beside the merges,
 //! which a busy volume never runs out of.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 
 use futures::future::select;
@@ -24,6 +24,8 @@ const MOST_EXTENTS: usize = 16;
 pub(super) struct Counts {
     extents: RefCell<Vec<ExtentNumber>>,
     given: Signal,
+    /// A review has asked what the version needs of its parent.
+    pub is_parent_wanted: Cell<bool>,
 }
 
 impl Counts {
@@ -38,9 +40,18 @@ impl Keeper {
         let may_doubt = self.ownership.has_ample_room() && !self.ownership.info.is_snapshot;
         let allowed = if may_doubt { DOUBT_PER_ALLOWANCE * allowance * totals.live } else { 0.0 };
         let mut excess = totals.in_doubt - allowed - totals.floor_of_runs;
-        if excess <= 0.0 || !self.counts.is_idle() {
+        if !self.counts.is_idle() {
             return;
         }
+        let of_parent;
+        let kept = match excess > 0.0 {
+            true => kept,
+            false if self.counts.is_parent_wanted.get() => {
+                (of_parent, excess) = (self.accounting.doubtful_of_parent(), f64::MAX);
+                &of_parent
+            }
+            false => return,
+        };
         let (held, jobs) = (self.replacer.held(), Vec::from_iter(self.jobs()));
         let is_merged = |it: &Kept| jobs.iter().any(|job| job.order.rectangle.overlaps(it.source.rectangle));
         let mut doubtful = Vec::from_iter(kept.iter().filter(|it| it.raw_doubt() > 0.0));
@@ -56,12 +67,13 @@ impl Keeper {
         };
         let chosen = doubtful.into_iter().take_while(is_needed).take(MOST_EXTENTS);
         self.counts.extents.replace(chosen.map(|it| it.number).collect());
+        self.counts.is_parent_wanted.update(|it| it && !self.counts.is_idle());
         self.counts.given.raise();
         self.is_putting_off.update(|it| it || !held.is_empty());
     }
 
     pub(super) async fn keep_counting(&self) -> Result<(), IoError> {
-        let (host, Counts { extents, given }) = (&self.ownership.host, &self.counts);
+        let (host, Counts { extents, given, .. }) = (&self.ownership.host, &self.counts);
         loop {
             let numbers =
                 given.until_some(|| Some(extents.borrow().clone()).filter(|it| !it.is_empty())).await;

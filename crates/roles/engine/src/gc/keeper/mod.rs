@@ -127,6 +127,7 @@ impl Keeper {
     /// Makes the loop look at extents that the version has inherited, and report to the controller.
     pub fn request_review(&self) {
         self.is_review_wanted.set(true);
+        self.counts.is_parent_wanted.set(true);
         self.wake();
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use weir_commands::snapshots::{DeleteSnapshots, FindSnapshots};
 use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
@@ -149,4 +150,45 @@ fn the_stale_summaries_of_a_very_sparse_volume_give_their_room_back() {
         cluster.world.run_for(5 * SECOND);
     }
     cluster.check_takes_only_what_it_needs(&thin, copies(2));
+}
+
+/// The heir is the volume itself or a later snapshot, which may be taken before the first has been flushed.
+#[test]
+fn deleting_a_snapshot_makes_as_much_room_as_the_list_said_however_its_blocks_compress() {
+    let cases = [
+        (Content::Noise, false, REST),
+        (Content::Zeros, false, REST),
+        (Content::Noise, true, REST),
+        (Content::Noise, true, Duration::ZERO),
+    ];
+    for (gone, has_later_snapshot, rest) in cases {
+        let cluster = Cluster::new(1, shape(&[32; 4], 4096));
+        let mut image = MixedDisk::create(&cluster, "image", PLENTY_OF_BLOCKS, copies(2));
+        for nth in 0..400 {
+            assert!(image.write(16 * nth, 16, if nth % 4 == 0 { Content::Noise } else { Content::Zeros }));
+        }
+        cluster.world.run_for(rest);
+        let find = FindSnapshots { names: vec![image.take_snapshot("first")] };
+        image.trim(&image.blocks_with(|it| it == gone));
+        if has_later_snapshot {
+            image.take_snapshot("later");
+        }
+        cluster.world.run_for(REST);
+        let mut filler = fill(&cluster, copies(2));
+        let report = cluster.ask(&find).unwrap().remove(0);
+        assert!(!report.is_being_measured);
+
+        cluster.ask(&DeleteSnapshots { snapshots: vec![report.info.id], force: false }).unwrap();
+        let before = filler.report().raw_bytes;
+        cluster.world.run_for(REST);
+        while filler.fill(PLENTY_OF_BLOCKS / 2) > 0 {
+            cluster.world.run_for(REST);
+        }
+        // A fill ends within two extents of the brim.
+        let (freed, said) = (filler.report().raw_bytes.saturating_sub(before), report.frees_raw_bytes);
+        assert!(
+            freed.abs_diff(said) < said / 10 + 2 * MIB,
+            "{gone:?} has freed {freed} bytes, and not {said}"
+        );
+    }
 }
