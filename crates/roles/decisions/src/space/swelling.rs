@@ -58,7 +58,9 @@ impl Swelling {
     /// A trim saves less but stores less too, and a new block stores more but saves no less.
     fn is_beyond_tolerance(&self, volume: &Volume) -> bool {
         let grown_slots = volume.surely_live_slots().saturating_sub(self.stored_slots);
-        let unsaved_slots = self.saved_slots.saturating_sub(saved_in_blocks(volume));
+        // Its owner's figures lag, so each slot of its log may have replaced a block that took next to nothing.
+        let unreported_slots = (volume.kept.slots - volume.kept.cold_slots).min(volume.saved_slots());
+        let unsaved_slots = self.saved_slots.saturating_sub(saved_in_blocks(volume)).max(unreported_slots);
         grown_slots.min(unsaved_slots) > self.stored_slots / TOLERATED_ONE_IN
     }
 }
@@ -73,28 +75,32 @@ impl SpaceAccounts {
     /// Call this once a tick, before the table forgets which volumes have changed. The levels must be current.
     pub(super) fn watch_swellings(&mut self, now: Instant, volumes: &Volumes) {
         for &id in std::mem::take(&mut self.swellings.moved).union(volumes.changed()) {
-            let earlier = self.swellings.all.remove(&id);
-            let Some(head) = volumes.get(id).filter(|it| it.is_listed_head()) else { continue };
-            let level = self.level(head.record.info.policy.copies());
-            let new = || Swelling {
-                stored_slots: head.live_slots(),
-                saved_slots: saved_in_blocks(head),
-                stage: Stage::Tolerated,
-            };
-            let known = earlier.filter(|_| !level.is_open());
-            let Some(mut swelling) = known.or_else(|| Some(new()).filter(|_| head.saved_slots() > 0)) else {
-                continue;
-            };
-            let must_wait = level.is_down_to_promises
-                && swelling.is_beyond_tolerance(head)
-                && !head.has_reserved_all_it_stores();
-            let has_log = head.kept.sealed_log_slots() > 0;
-            swelling.stage = if must_wait { swelling.stage.later(now, has_log) } else { Stage::Tolerated };
-            if (swelling.stored_slots, swelling.saved_slots) != (head.live_slots(), saved_in_blocks(head)) {
-                self.swellings.moved.insert(id);
-            }
-            self.swellings.all.insert(id, swelling);
+            self.watch_swelling(now, volumes, id);
         }
+    }
+
+    /// Call this before each opening too, since a deep queue can take all the room for overwrites within one tick.
+    pub fn watch_swelling(&mut self, now: Instant, volumes: &Volumes, id: VolumeId) {
+        let earlier = self.swellings.all.remove(&id);
+        self.swellings.moved.remove(&id);
+        let Some(head) = volumes.get(id).filter(|it| it.is_listed_head()) else { return };
+        let level = self.level(head.record.info.policy.copies());
+        let new = || Swelling {
+            stored_slots: head.live_slots(),
+            saved_slots: saved_in_blocks(head),
+            stage: Stage::Tolerated,
+        };
+        let known = earlier.filter(|_| !level.is_open());
+        let Some(mut swelling) = known.or_else(|| (head.saved_slots() > 0).then(new)) else { return };
+        let must_wait = level.is_down_to_promises
+            && swelling.is_beyond_tolerance(head)
+            && !head.has_reserved_all_it_stores();
+        let has_log = head.kept.sealed_log_slots() > 0;
+        swelling.stage = if must_wait { swelling.stage.later(now, has_log) } else { Stage::Tolerated };
+        if (swelling.stored_slots, swelling.saved_slots) != (head.live_slots(), saved_in_blocks(head)) {
+            self.swellings.moved.insert(id);
+        }
+        self.swellings.all.insert(id, swelling);
     }
 
     /// Whether the volume gets no extent for writes.

@@ -44,6 +44,7 @@ impl ControllerState {
         }
         self.volumes.end_loss(&mut self.cx, id.volume);
         self.update_admission();
+        self.space.watch_swelling(self.cx.now, &self.volumes, id.volume);
 
         if self.recall_credit_unless_covered() {
             return Ok(Opened::Wait { space: self.space.summary() });

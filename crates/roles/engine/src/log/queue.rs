@@ -26,12 +26,16 @@ pub enum Need {
     /// blocks once overwrites need the room that is left.
     SharedTrim,
     Overwrite,
-    /// An overwrite in a full cell, which is refused if its volume is found to have swollen meanwhile. It can then be weighed.
+    /// A client's overwrite, which is refused if its volume is found to have swollen meanwhile. It can then be weighed.
     UnweighedOverwrite,
     NewBlocks,
 }
 
 impl Need {
+    pub fn unweighed(self) -> Self {
+        if self == Need::Overwrite { Need::UnweighedOverwrite } else { self }
+    }
+
     pub(super) fn is_write(self) -> bool {
         matches!(self, Need::Overwrite | Need::UnweighedOverwrite | Need::NewBlocks)
     }

@@ -19,9 +19,10 @@ use crate::log::Need;
 use crate::read::Caching;
 
 impl Volume {
-    /// Whether the volume has swollen, or may be found to have while a write waits for the log.
-    pub(super) fn may_have_to_weigh(&self) -> bool {
-        self.extents.is_swollen() || !self.ownership.takes_new_blocks()
+    /// Whether the volume has been found to have swollen while a write waited for the log. A deep queue can fill the cell by
+    /// itself, so that can befall any overwrite.
+    pub(super) fn is_to_be_weighed(&self, need: Need, cause: IoError) -> bool {
+        need == Need::Overwrite && cause == IoError::NoSpace && self.extents.is_swollen()
     }
 
     /// Returns what an overwrite asks of the cell's space. It has one of the `slots` for each of the blocks.

@@ -96,14 +96,17 @@ impl Volume {
     /// Appends one slot for each of the blocks, as new blocks if they turn out to have any.
     pub(super) async fn log_overwrite(
         &self,
-        blocks: Range<u64>,
-        slots: Bytes,
+        mut blocks: Range<u64>,
+        mut slots: Bytes,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
-        match self.need_of(&blocks) {
-            Some(need) if !self.may_have_to_weigh() => Ok(self.append(blocks, slots, need, caller).await?),
-            _ => Box::pin(self.append_once_need_is_known(blocks, slots, caller)).await,
+        if let Some(need) = self.need_of(&blocks).filter(|_| !self.extents.is_swollen()) {
+            match self.append_what_fits(&mut blocks, &mut slots, need.unweighed(), caller).await {
+                Err(cause) if self.is_to_be_weighed(need, cause) => {}
+                outcome => return outcome,
+            }
         }
+        Box::pin(self.append_once_need_is_known(blocks, slots, caller)).await
     }
 
     /// Returns what a write of these blocks asks of the cell's space, unless that depends on a leaf that is missing. To
@@ -141,7 +144,7 @@ impl Volume {
         let _pin = self.map.pin(&blocks).await?;
         if self.need_of(&blocks) == Some(Need::Overwrite) && !self.extents.is_swollen() {
             match self.append_what_fits(&mut blocks, &mut slots, Need::UnweighedOverwrite, caller).await {
-                Err(IoError::NoSpace) if self.extents.is_swollen() => {}
+                Err(cause) if self.is_to_be_weighed(Need::Overwrite, cause) => {}
                 outcome => return outcome,
             }
         }

@@ -113,8 +113,17 @@ impl Volume {
                     let mut heat = Vec::with_capacity(slots.len() / SLOT_BYTES);
                     heat.extend(writes.iter().flat_map(heat_of));
                     self.log.note_group(writes.len());
-                    if let Err(error) = self.log.append(slots, heat, need, Some(caller.clone())).await {
+                    let appending =
+                        self.log.append(slots.clone(), heat, need.unweighed(), Some(caller.clone()));
+                    if let Err(error) = appending.await {
                         fail_last(writes, error);
+                        if self.is_to_be_weighed(need, error.cause) {
+                            let (done, rest) =
+                                writes.split_at_mut(writes.partition_point(|it| it.outcome.is_ok()));
+                            let slots = slots
+                                .slice(done.iter().map(Write::count).sum::<u32>() as usize * SLOT_BYTES..);
+                            Box::pin(self.log_each(rest, locks.drain(done.len()..), slots, &caller)).await;
+                        }
                     }
                     locks.clear();
                 }

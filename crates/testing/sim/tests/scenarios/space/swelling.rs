@@ -90,7 +90,6 @@ fn a_volume_that_has_swollen_in_a_full_cell_is_refused_only_the_overwrites_that_
 }
 
 #[test]
-#[should_panic(expected = "the neighbour was refused")]
 fn a_neighbour_is_never_refused_while_a_volume_swells_manyfold_at_a_deep_queue() {
     let (cluster, image, filler, filled) = full_cell(64);
     let swelling = join_all((0..IMAGE_CHUNKS).map(|nth| image.write(nth * CHUNK_BYTES, chunk_with(4096))));
