@@ -8,7 +8,13 @@
 
 **The fix.** No old extent becomes due while its pieces must be kept, so the conversion waits for `weir metadata finish-restore`. The test is `old_data_is_not_converted_into_the_room_that_is_on_offer`, which was not run without the fix.
 
-## What is open
+## Merges and flushes
 
-Merges and flushes of kept extents still take room and give none back, and by reading so does their encryption. `merges_take_no_room_that_is_on_offer` is expected to fail.
-The fix for the kind would refuse such an output as it is opened. It was not tried, since the planner must then learn to leave those sources out, or one of them would hold up every later flush.
+They took room and gave none back in the same way, and so did encryption. The garbage of kept extents also counted as sure to come back.
+
+**The fix.** With its news of space, the controller tells owners below which piece everything is kept. An owner pins those extents, as it does one that it cannot read, so they are neither sources nor garbage. The controller asks for no flush or encryption of them.
+`merges_take_no_room_that_is_on_offer` shows it.
+
+**An option not taken.** Refusing such an output as it is opened needs no new field. But the planner would ask for the same merge again and again, and never get to the younger extents that do free room.
+
+**The cost.** The field is of version 12. Overwritten blocks of kept extents take their room twice until the restore is finished, as they did before.

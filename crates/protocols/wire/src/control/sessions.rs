@@ -310,6 +310,8 @@ pub struct Space {
     pub merge_room_bytes: Added<11, u64>,
     /// A fault has taken the room that was kept for flattening, and what is left is needed for other promises.
     pub lacks_room_to_flatten: Added<11, ()>,
+    /// Until a restore of the metadata is finished, the pieces below this stay. So moving what is in them frees nothing.
+    pub kept_below: Added<12, weir_core::PieceId>,
 }
 
 /// So many entries of the nodes' tables are kept for each copy of a volume that holds something: for its next write, for

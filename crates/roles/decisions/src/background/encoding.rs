@@ -249,7 +249,7 @@ impl Rewrites {
     ) -> Result<(), NotStarted> {
         let extent = &env.extents[&id];
         // A stripe may take from the reserves only because its copies are about to go.
-        if env.space.is_tight() && extent.layout.pieces().iter().any(|piece| env.space.must_keep(piece.id)) {
+        if env.space.is_tight() && env.space.keeps_pieces_of(extent) {
             return Err(NotStarted::NoGain);
         }
         let slots = slots(extent);

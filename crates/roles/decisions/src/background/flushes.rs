@@ -121,9 +121,14 @@ impl Log<'_> {
     }
 
     /// Returns the next of the version's cold extents that is not encrypted, and after the last the first again.
-    fn next_clear(&self, extents: &Extents, after: Option<ExtentId>) -> Option<ExtentId> {
+    fn next_clear(
+        &self,
+        Resources { extents, space, .. }: &Resources,
+        after: Option<ExtentId>,
+    ) -> Option<ExtentId> {
         let cold = self.spans.iter().flat_map(|&span| extents.cold_within(span)).map(|(id, _)| id);
-        cold.filter(|id| extents[id].volume_key().is_none()).min_by_key(|&id| (Some(id) <= after, id))
+        cold.filter(|id| extents[id].volume_key().is_none() && !space.keeps_pieces_of(&extents[id]))
+            .min_by_key(|&id| (Some(id) <= after, id))
     }
 
     fn young_slots(&self) -> u64 {
@@ -244,8 +249,9 @@ impl Rewrites {
             Duration::from_secs(seconds.saturating_sub(1).into())
         };
         let is_young = |(id, extent): &(&ExtentId, &Extent)| {
-            self.flushes.gains.contains_key(id)
-                || (extent.layout.scheme().data_pieces() == 1 && age(extent) < rest.saturating_add(OLD_AFTER))
+            let is_recent =
+                extent.layout.scheme().data_pieces() == 1 && age(extent) < rest.saturating_add(OLD_AFTER);
+            (is_recent || self.flushes.gains.contains_key(id)) && !env.space.keeps_pieces_of(extent)
         };
         let has_clear_data = |it: &Volume| encrypts && it.kept.clear_slots > 0 && it.kept.cold_slots > 0;
         let has_log = |(_, it): &(_, &Volume)| {
@@ -327,14 +333,11 @@ impl Rewrites {
                     .take_while(|(_, it)| log.young.last().is_none_or(|young| it.number < young.number))
             };
             let first_old = |below| old().next().map(|(_, it)| it).filter(|it| it.number < below);
-            // Until a restore is finished, rewriting what it keeps would take room and give none back.
-            let is_freed =
-                |extent: &Extent| !extent.layout.pieces().iter().any(|it| env.space.must_keep(it.id));
             // One that cannot be flushed must not hold up the rest.
             let goes_on = first_old(due.old_below).is_none() || !is_moving(due.first_old, now);
             if goes_on
                 && old_turns > 0
-                && old().next().is_none_or(|(_, it)| is_freed(it))
+                && old().next().is_none_or(|(_, it)| !env.space.keeps_pieces_of(it))
                 && self.is_turn_of_optional_work(env, repairs)
             {
                 let (from, mut taken_slots) = (due.old_below, 0);
@@ -366,7 +369,7 @@ impl Rewrites {
                 && self.is_turn_of_optional_work(env, repairs)
             {
                 let last = due.clear.map(|(id, _)| id);
-                let next = log.next_clear(env.extents, last);
+                let next = log.next_clear(env, last);
                 if next != last {
                     next.inspect(|&id| {
                         self.charge_optional_rewrite(env, repairs, id, &env.extents[&id].layout)

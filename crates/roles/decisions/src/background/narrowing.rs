@@ -51,7 +51,7 @@ impl NarrowedSizes {
         if !space.is_too_wide(scheme) || space.domains() <= policy.copies().into() || is_open(extent) {
             return None;
         }
-        let is_kept = extent.layout.pieces().iter().any(|piece| space.must_keep(piece.id));
+        let is_kept = space.keeps_pieces_of(extent);
         Some(Self {
             new_raw_bytes: raw_bytes(best_scheme(cx, space, policy, slots), slots),
             freed_piece_bytes: if is_kept { 0 } else { piece_bytes(extent) },

@@ -359,9 +359,9 @@ impl Rewrites {
         repeats: Option<Repeats>,
     ) -> Option<()> {
         let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, env.extents, id));
-        let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
+        let scheme = extent.layout.scheme();
         // Until a restore is finished, the old pieces would give no room back.
-        let is_kept = pieces.iter().any(|piece| env.space.must_keep(piece.id));
+        let is_kept = env.space.keeps_pieces_of(extent);
         if is_kept || !policy.allows(scheme) || repairs.pending.contains_key(&id) || env.jobs.is_busy(id) {
             return None;
         }

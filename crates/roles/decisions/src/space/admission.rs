@@ -240,6 +240,10 @@ impl SpaceAccounts {
                 true => Added::if_switched_on(self.settings.cluster_version, ()),
                 false => Added::default(),
             },
+            kept_below: match self.kept_below {
+                PieceId(0) => Added::default(),
+                below => Added::if_switched_on(self.settings.cluster_version, below),
+            },
             under_pressure,
             refuses_shared_trims: Added::always(is_scarce),
             is_overfilled: Added::always(is_overfilled),

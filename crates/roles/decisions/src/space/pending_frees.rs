@@ -18,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::{NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::node::Holding;
+use weir_wire::types::Extent;
 use weir_wire::types::NodeState;
 
 use super::SpaceAccounts;
@@ -125,6 +126,11 @@ impl SpaceAccounts {
     /// however high its identifier: it was made after some other restore.
     pub fn must_keep(&self, piece: PieceId) -> bool {
         piece < self.kept_below || self.kept_below > PieceId(0) && !self.piece_ids.was_issued(piece)
+    }
+
+    /// Whether rewriting the extent would take room and give none back, for that reason.
+    pub fn keeps_pieces_of(&self, extent: &Extent) -> bool {
+        extent.layout.pieces().iter().any(|piece| self.must_keep(piece.id))
     }
 
     /// Whether any room is taken only because a restore has not been finished.

@@ -84,6 +84,7 @@ impl CellClient {
             small_extent_slots: 0,
             under_pressure: false,
             refuses_shared_trims: Default::default(),
+            kept_below: Default::default(),
             is_overfilled: Default::default(),
             short_extent_slots: Default::default(),
             merge_room_bytes: Default::default(),

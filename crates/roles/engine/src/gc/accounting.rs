@@ -290,7 +290,15 @@ impl Accounting {
             self.runs().iter().filter(|run| run.births.start >= from).flat_map(|run| self.of_run(run)),
         );
         kept.sort_by_key(|it| it.source.rectangle);
+        for extent in kept.iter_mut().filter(|it| self.is_kept_for_restore(it.number)) {
+            (extent.source.is_pinned, extent.is_dead) = (true, false);
+        }
         kept
+    }
+
+    fn is_kept_for_restore(&self, number: ExtentNumber) -> bool {
+        let Some(&below) = self.ownership.cell.space().kept_below.get() else { return false };
+        self.extents.get(number).is_some_and(|it| it.layout.pieces().iter().any(|piece| piece.id < below))
     }
 
     /// Returns all the runs that the version sees, in order.

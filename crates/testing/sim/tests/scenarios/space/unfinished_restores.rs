@@ -39,7 +39,6 @@ fn old_data_is_not_converted_into_the_room_that_is_on_offer() {
 }
 
 #[test]
-#[should_panic(expected = "rewrites have taken offered room")]
 fn merges_take_no_room_that_is_on_offer() {
     let cluster = Cluster::new(1, shape());
     let mut disk = restored_disk(&cluster);
