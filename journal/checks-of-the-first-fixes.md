@@ -51,7 +51,7 @@ It carried 22,351 of 22,500 op/s with no error, and healed in 29.6 s against a s
 |---|---|---|
 | `--buckets` | 1,270, from 100 | Clean, on a build from before the last changes to backups |
 | `--mixed` | 330, from 83000000 | Clean. An earlier build had failed 2 of 121 |
-| `--unequal-blocks` | 126, from 100 | Seed 146 took 0.3% less than it was offered, which is [an open bug](bugs/offer-shrinks-after-overwrites.md) |
+| `--unequal-blocks` | 126, from 100 | Seed 146 took 0.3% less than it was offered, which was [a bug](bugs/offer-shrinks-after-overwrites.md) |
 
 ## Leads that nobody has followed
 

@@ -7,11 +7,11 @@ The new blocks were refused for lack of space. No overwrite was larger than the 
 It got 66 blocks fewer than the 3,314 on offer in 7 of 12 timings, and all of them in the other five. Of 162 random variants of that scene, 13 fell short. The most in any run was 158 blocks, or about 5%.
 One variant with 16 MiB nodes was run in 12 timings with no overwrites, and kept its offer in all of them. Zeros, partial blocks and a small cache are not needed.
 
-**The cause has not been found.** In the logs of seed 4 and of the smaller scene, the refusal comes within a second of the overwrites, while flushes and merges are under way.
-The controller then sees no way to grow (`could_grow` is false in `updated_level`), so it refuses at once and does not let the write wait. Either some room that is about to return is not counted, or the overwrites cost room that the offer had not kept back.
-In the smaller scene no garbage was in doubt. Whether the room comes back after a rest has not been tried.
+**The cause.** No room was lost. A log's calls carry its volume's garbage, and the figure was measured anew only when a flush had ended. So a call just after the commit of an output took back the garbage that the commit had reported, which was the part of the log that was stored twice.
+Such a dip should only make a write wait, since the controller remembers that room was in sight. But it forgot that whenever new blocks were allowed for a moment, and then refused at once.
 
-**It is open.** No fix has been tried. It was found just before the release, and any change to admission would have needed all the seeds of full cells to be run again.
+**The fix.** An owner keeps the figure that it has sent with a commit. And a cell that has just allowed new blocks counts as having had room in sight. We did not try either alone.
 
-**The test.** `an_offer_is_kept_just_after_overwrites_of_compressed_data` in `scenarios::space::mixed_data` is expected to fail. It tries the smaller scene in up to 40 ways.
-The seeds now return this shortfall instead of failing. They still demand every offer that no overwrite follows.
+**The cost.** The first refusal of a cell that has just become full always takes 3 s. It mostly did before.
+
+**The test.** `an_offer_is_kept_just_after_overwrites_of_compressed_data` in `scenarios::space::mixed_data` tries the smaller scene in 40 ways. The seeds of `--unequal-blocks` demand every offer again.

@@ -393,5 +393,5 @@ fn a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_ti
 #[test]
 fn full_cells_of_unequally_compressed_data_keep_their_offers_and_take_overwrites() {
     let outcomes = outcomes_of("--unequal-blocks", 0..8, weir_sim::unequal::run_with_unequal_blocks);
-    assert!(outcomes.map(|it| it.counters.cleaned_bytes).sum::<u64>() > 0, "no seed has merged");
+    assert!(outcomes.map(|it| it.cleaned_bytes).sum::<u64>() > 0, "no seed has merged");
 }

@@ -551,6 +551,8 @@ impl Replacer {
                 return Err(Stop::Overtaken);
             }
         };
+        // The log's next call would otherwise take this figure back.
+        self.extents.set_garbage(call.garbage);
         let lengths = output.as_ref().map(|(_, packed)| packed.lengths).unwrap_or_default();
         let tail = output.map(|(_, packed)| packed.tail);
         self.extent_reader.take_in_commit(rectangle, extent.as_ref().zip(tail)).await;

@@ -31,15 +31,8 @@ const BYTES_PER_STRETCH: u64 = 128;
 /// A checkpoint, and garbage that is too little to free.
 const SPARE_SLOTS: u32 = 96;
 
-#[derive(Debug)]
-pub struct Outcome {
-    pub counters: Counters,
-    /// The offered blocks that were refused just after overwrites. That is an open bug.
-    pub shortfall_blocks: u64,
-}
-
-/// Runs one seed, and panics if a promise is broken, but for the shortfall that it returns.
-pub fn run_with_unequal_blocks(seed: u64) -> Outcome {
+/// Runs one seed, and panics if a promise is broken.
+pub fn run_with_unequal_blocks(seed: u64) -> Counters {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let (least_mebibytes, skew) = (rng.one_of([12, 16, 24]), rng.one_of([0.0, 0.0, 0.3]));
     let sizes = (0..rng.random_range(4..=8)).map(|_| least_mebibytes << u32::from(rng.random_bool(skew)));
@@ -63,21 +56,14 @@ pub fn run_with_unequal_blocks(seed: u64) -> Outcome {
         disks.push(disk);
     }
     let mut filler = MixedDisk::create(&cluster, "filler", DISK_BLOCKS, policy);
-    let mut shortfall_blocks = 0;
     for round in 0..3 {
         cluster.world.run_for(REST);
         let offered = offered_blocks();
         if round == 0 && rng.random() {
             disks.iter().for_each(|disk| overwrite_some(disk, rng));
-            shortfall_blocks = offered - filler.fill(offered);
-            assert!(
-                shortfall_blocks <= offered / 10,
-                "{shortfall_blocks} of {offered} offered blocks were refused"
-            );
-        } else {
-            let taken = filler.fill(offered);
-            assert_eq!(taken, offered, "not all the blocks that were offered were taken in round {round}");
         }
+        let taken = filler.fill(offered);
+        assert_eq!(taken, offered, "not all the blocks that were offered were taken in round {round}");
         filler.fill(DISK_BLOCKS / 4);
         for disk in &mut disks {
             overwrite_some(disk, rng);
@@ -101,7 +87,7 @@ pub fn run_with_unequal_blocks(seed: u64) -> Outcome {
         cluster.check_takes_only_what_it_needs(disk, policy);
         disk.verify_some(rng);
     }
-    Outcome { counters: cluster.status().counters, shortfall_blocks }
+    cluster.status().counters
 }
 
 /// Writes stretches until so many of their blocks are not zeros.

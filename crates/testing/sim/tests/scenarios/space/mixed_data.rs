@@ -106,9 +106,8 @@ fn a_full_cell_takes_scattered_overwrites_of_zeros() {
     filler.overwrite(&filler.blocks_with(|_| true), 16);
 }
 
-/// Only some timings show the bug.
+/// Only some timings have the figures dip just as the last room is asked for.
 #[test]
-#[should_panic(expected = "offered blocks were refused")]
 fn an_offer_is_kept_just_after_overwrites_of_compressed_data() {
     for (timing, overwrites) in (1..=20).flat_map(|timing| [(timing, 300), (timing, 1200)]) {
         let cluster = Cluster::new(timing, shape(&[12; 5], 16 * MIB));
