@@ -12,15 +12,20 @@ That cell now offers only 41 MiB, and takes 217 MiB. Where extents have their fu
 **Clones.** At first they were left out of the offer's margin, and 200 of them got 9,951 blocks of 11,269. They now count like any volume. Their 24 slots are among the room for their trims.
 The cost is that 20 clones in a cell of 80 MiB are offered two thirds of what they take if they overwrite nothing.
 
-## Why no less is kept back
+## Too little was offered
 
-An offer must hold however the volumes are overwritten meanwhile, so it leaves out the 32 slots that each may come to hold. In the cell above that alone brings 452 MiB down to about 200.
-The other 24 are the floor for overwrites, which cannot shrink as a volume's garbage grows unless the controller sees that garbage. We looked at three ways to show it, and built none.
+The offer left out the 32 slots that each volume may come to hold, and the floor kept 24 more however much it held already. So 200 volumes were offered far less than they could take.
 
-| Way | Why not |
+**The fix.** From version 12 on, an owner reports the garbage that is too slight to free, in a field of its own that admits no write. The controller sees headers and indexes in its records.
+Each written volume is promised 36 slots less what it holds, so the floor falls as its garbage grows, and the offer leaves that out only once. For twenty clones in a cell of 80 MiB, the offer has risen from 11 to 43 blocks each, and what they take from 40 to 58.
+
+| Attempt | What happened |
 |---|---|
-| Derive it from the last checkpoint | That is when a volume has least. The garbage below the floor gathers afterwards, and is what keeps a checkpoint from being due |
-| Add it to the garbage that is reported | A controller of an earlier release would admit new blocks against it, and have idle volumes adopted for ever to clean it |
-| Report it with a new call | No record has a field for it. After a failover the idle volumes would count as holding none, and room that had been offered would be refused |
+| 32 slots for each volume | 200 clones took 10,829 of the 11,260 blocks on offer. Written a block at a time, each has more than 8 slots of headers and indexes |
+| 36, with promises counted once a tick and a quarter of the room for overwrites left open to them | 200 volumes took over ten ninths of the offer |
+| The same, but counted at each first extent near the brim | They still did, by a few blocks |
+| The same, and very many volumes get no share of the room for overwrites | Chosen |
 
-**Tests.** `many_volumes_get_all_that_was_offered_and_are_then_overwritten`, and the same for clones.
+**The cost.** A volume that holds nothing yet has 12 more slots kept for it than before. The report changes with small overwrites, so renewals carry it more often. A volume that is closed just after overwrites reports their garbage only at its next flush.
+
+**Tests.** `many_volumes_get_all_that_was_offered_and_are_then_overwritten`, the same for clones, and `many_volumes_are_offered_nine_tenths_of_what_they_can_take`.

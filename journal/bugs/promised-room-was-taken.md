@@ -71,10 +71,9 @@ A policy that takes more for cold data is refused while that volume has unused r
 
 **Cost.** Such a cell offers less, by up to the raw size of its stripes. That includes a cell that 0.3.0 has left so, as soon as it is upgraded.
 
-**Left.** A stripe counts whole until it has been cleaned, so an overwritten block counts as its new copies and as a promise too. An independent test of the fixes to room at 136461a5 overwrote a quarter of such a volume, and then got 31 MiB of the 53 that had been offered.
-The controller knows a volume's garbage, but not how much of it lies in stripes. Taking off a share would keep too little whenever the garbage is in copies, and overwrites would then be refused in place of new blocks. We have not tried that.
-A bound that looks safe has not been built either: the volume's live blocks as copies, less its raw bytes that are not garbage. The live blocks are at most those of its last checkpoint and the slots of all extents since.
-The expected failure is `overwrites_of_useless_stripes_take_no_room_that_was_offered`.
+**Counted twice.** A stripe counted whole until it had been cleaned, so an overwritten block counted as its new copies and as a promise too. An independent test of the fixes to room at 136461a5 overwrote a quarter of such a volume, and then got 31 MiB of the 53 that had been offered.
+From version 12 on, an owner reports with its garbage how much of that growth lies behind it, going by what is certain to be dead in each stripe. `overwrites_of_useless_stripes_take_no_room_that_was_offered` shows it.
+A bound from the last checkpoint would have needed no report, but counts plain bytes, and so says nothing about data that compresses.
 
 **Tests.** `overwrites_of_stripes_that_a_drain_has_made_useless_have_their_room_and_leave_what_is_reserved`, and the one after it.
 

@@ -181,17 +181,21 @@ impl Cursor {
     }
 }
 
-/// The raw bytes in a volume's sealed extents that cleaning is sure to give back, and what is known besides if any are compressed.
+/// The raw bytes in a volume's sealed extents that cleaning is sure to give back, and what is known besides.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Garbage(pub u64, pub Added<12, Compressed>);
+pub struct Garbage(pub u64, pub Added<12, GarbageDetails>);
 
 /// What an owner knows of its garbage besides the certain part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Compressed {
+pub struct GarbageDetails {
     /// There may be so many more raw bytes of garbage. An owner finds out if the cell is short of room.
     pub doubtful_bytes: u64,
     /// How many more bytes they would take in one copy, if they were not compressed.
     pub saved_bytes: u64,
+    /// Where stripes are useless, they can grow by so many raw bytes less than if all their blocks were live.
+    pub unstriped_bytes: u64,
+    /// A head has so many more raw bytes of garbage, which are too few to be worth freeing.
+    pub slight_bytes: u64,
 }
 
 impl Garbage {
@@ -211,9 +215,11 @@ impl Garbage {
         let (Self(bytes, first), Self(more, second)) =
             if self.1.get().is_some() { (self, other) } else { (other, self) };
         let second = second.get().copied().unwrap_or_default();
-        let sum = |first: Compressed| Compressed {
+        let sum = |first: GarbageDetails| GarbageDetails {
             doubtful_bytes: first.doubtful_bytes.saturating_add(second.doubtful_bytes),
             saved_bytes: first.saved_bytes.saturating_add(second.saved_bytes),
+            unstriped_bytes: first.unstriped_bytes.saturating_add(second.unstriped_bytes),
+            slight_bytes: first.slight_bytes.max(second.slight_bytes),
         };
         Self(bytes.saturating_add(more), first.map(sum))
     }
@@ -223,7 +229,8 @@ impl Garbage {
         let bytes = self.0.min(raw_bytes);
         Self(
             bytes,
-            self.1.map(|it| Compressed { doubtful_bytes: it.doubtful_bytes.min(raw_bytes - bytes), ..it }),
+            self.1
+                .map(|it| GarbageDetails { doubtful_bytes: it.doubtful_bytes.min(raw_bytes - bytes), ..it }),
         )
     }
 }

@@ -85,7 +85,8 @@ impl Volume {
     /// Returns the most that its stripes can grow by if overwrites turn them into so many `copies`.
     pub fn unstriping_bytes(&self, copies: u8) -> u64 {
         let slots = if self.kept.striped_extents > 0 { self.kept.slots } else { 0 };
-        as_copies(copies, slots).saturating_sub(self.kept.raw_bytes)
+        let grown_bytes = self.record.garbage.1.get().map_or(0, |it| it.unstriped_bytes);
+        as_copies(copies, slots).saturating_sub(self.kept.raw_bytes).saturating_sub(grown_bytes)
     }
 
     /// Whether it may write new blocks while others may not. Its open extents may be empty still.

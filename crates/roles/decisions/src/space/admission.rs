@@ -11,7 +11,7 @@ use weir_wire::control::{Space, WriteAdmission};
 use weir_wire::{AdminError, refusal};
 
 use super::SpaceAccounts;
-use super::level::{Level, Unshared};
+use super::level::Level;
 use super::settings::derive_settings;
 use super::sums::Sum;
 use crate::cell_info::CellInfo;
@@ -121,11 +121,10 @@ impl SpaceAccounts {
         volumes.measure_snapshots();
         let sums = self.settle_sums(volumes);
         self.keep_room_for_trims(&sums);
-        let unshared = Unshared { all: sums.get(Sum::Unshared), written: sums.get(Sum::UnsharedAndWritten) };
+        self.keep_room_for_overheads(&sums, volumes);
         self.shrinking_log_bytes = sums.get(Sum::ShrinkingLogBytes);
         let written = sums.get(Sum::Written) as usize;
         for level in &mut self.levels {
-            level.keep_room_for_uncleaned(volumes.heads(), unshared);
             level.keep_entries_for(written, self.map.bytes_per_entry().unwrap_or(0));
         }
         self.keep_room_for_promises(&sums);

@@ -22,20 +22,15 @@ use weir_host::Instant;
 use weir_placement::{OWN_MAP_BYTES, Reserves, less_block_maps};
 use weir_wire::control::{ENTRIES_TO_OVERWRITE, Open, WriteAdmission};
 
+use super::overhead::Overheads;
+
 /// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A volume may hold this much garbage that is too little to clean or to report.
 const GC_FLOOR_SLOTS: u32 = 16;
 const MOST_UNCLEANED_EXTENTS: u64 = 8;
-/// With its map and the headers of its shortest extents, a volume may hold this much besides its blocks.
-const OVERHEAD_SLOTS: u32 = 32;
-
-/// The number of volumes that share no blocks with a snapshot.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Unshared {
-    pub all: u64,
-    pub written: u64,
-}
+/// With its map and the headers of its shortest extents, a volume is taken to hold this much while nothing more is known.
+const OVERHEAD_BYTES: u64 = slot::bytes_of(32);
 
 /// The state of the cell for one number of copies. Bytes are those of one copy.
 #[derive(Clone, Copy, Debug)]
@@ -162,16 +157,26 @@ impl Level {
     ///
     /// Beyond that, room is promised to each volume that has something to overwrite. One that shares blocks with a
     /// snapshot has it among the room for its trims.
-    pub(super) fn keep_room_for_uncleaned(&mut self, volumes: usize, unshared: Unshared) {
+    pub(super) fn keep_room_for_uncleaned(&mut self, volumes: usize, overheads: Overheads) {
         let overwrite_bytes = self.growth_bytes - self.gc_bytes;
         let common_bytes = overwrite_bytes.min(MOST_UNCLEANED_EXTENTS * self.extent_bytes);
-        self.uncleaned_bytes =
-            (volumes as u64 * OWN_MAP_BYTES).min(common_bytes).saturating_sub(overwrite_bytes / 4);
+        let within = |bytes: u64| bytes.min(common_bytes).saturating_sub(overwrite_bytes / 4);
         let beyond = |bytes: u64| bytes.saturating_sub(common_bytes.max(overwrite_bytes / 4));
-        self.own_map_bytes = beyond(unshared.written * OWN_MAP_BYTES);
-        let held_bytes =
-            (volumes as u64 * slot::bytes_of(OVERHEAD_SLOTS)).saturating_sub(self.growth_bytes / 8);
-        self.overhead_bytes = beyond(unshared.all * OWN_MAP_BYTES) - self.own_map_bytes + held_bytes;
+        (self.uncleaned_bytes, self.own_map_bytes, self.overhead_bytes) = match overheads {
+            Overheads::Reported { written_bytes, all_bytes } => {
+                // Volumes that are far too many for the common part get no share of the room for overwrites.
+                let uncleaned_bytes = within(written_bytes);
+                let own_map_bytes = (2 * beyond(written_bytes)).min(written_bytes - uncleaned_bytes);
+                let later_bytes = all_bytes - uncleaned_bytes - own_map_bytes;
+                (uncleaned_bytes, own_map_bytes, later_bytes.saturating_sub(self.growth_bytes / 8))
+            }
+            Overheads::Unknown { written, all } => {
+                let own_map_bytes = beyond(written * OWN_MAP_BYTES);
+                let held_bytes = (volumes as u64 * OVERHEAD_BYTES).saturating_sub(self.growth_bytes / 8);
+                let later_bytes = beyond(all * OWN_MAP_BYTES) - own_map_bytes + held_bytes;
+                (within(volumes as u64 * OWN_MAP_BYTES), own_map_bytes, later_bytes)
+            }
+        };
     }
 
     /// Nothing is freed without a checkpoint, so overwrites must leave that room too. New data has left it, unless the

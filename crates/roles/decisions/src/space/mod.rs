@@ -4,7 +4,7 @@
 //!   on what is left.
 //! - `promises` adds up the room that volumes have been promised, and `reservations` lets them have theirs.
 //! - `sums` keeps the sums over all volumes.
-//! - `indexes` keeps room for the indexes of cold extents.
+//! - `indexes` keeps room for the indexes of cold extents, and `overhead` for what each volume takes besides its blocks.
 //! - `offers` works out the free space that is reported, and `sharing` whether there is room for a snapshot.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
 //! - `pending_frees` counts the space that nodes have yet to give back.
@@ -29,6 +29,7 @@ mod merge_turns;
 mod moves;
 mod narrowing;
 mod offers;
+mod overhead;
 mod pending_frees;
 mod piece_ids;
 mod placement;

@@ -13,6 +13,7 @@ use weir_placement::{OWN_MAP_BYTES, shared_trim_bytes};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::SpaceAccounts;
+use super::overhead::slight_garbage_bytes;
 use super::sums::{Sum, Sums};
 use crate::extents::Extents;
 use crate::ownership::{Volume, Volumes};
@@ -97,7 +98,9 @@ impl SpaceAccounts {
 }
 
 pub(super) fn trim_bytes_of(head: &Volume) -> u64 {
-    raw_bytes_for(head.most_shared_bytes(), head.most_shared_summary_slots(), head.record.info.policy)
+    let policy = head.record.info.policy;
+    raw_bytes_for(head.most_shared_bytes(), head.most_shared_summary_slots(), policy)
+        .saturating_sub(slight_garbage_bytes(head) * u64::from(policy.copies()))
 }
 
 /// Returns how much of a volume's open extents may stay with it for good, although it has only trimmed.

@@ -9,6 +9,7 @@ use weir_placement::{NoGain, stripe_gain};
 
 use super::SpaceAccounts;
 use super::indexes::{lacking_index_bytes, lacking_map_bytes, unusual_checkpoint_bytes, with_share};
+use super::overhead::lacking_overhead_bytes;
 use super::shared_trims::{begun_bytes_of, trim_bytes_of};
 use crate::ownership::{Volume, Volumes};
 
@@ -41,6 +42,9 @@ pub enum Sum {
     /// The live data of volumes and snapshots before compression, and what that has saved.
     PlainBytes,
     SavedBytes,
+    /// What listed volumes may yet take [besides their blocks](super::overhead), in one copy, and what those that have extents may.
+    OverheadBytes,
+    OverheadOfWrittenBytes,
     /// The listed volumes that have extents, those that share no blocks, and those that are both.
     Written,
     Unshared,
@@ -121,6 +125,8 @@ fn part_of(volume: &Volume, terms: &[Terms]) -> Part {
             Sum::AlwaysOnFlashBytes,
             if info.flash_class() == FlashClass::Always { info.size_bytes } else { 0 },
         );
+        set(Sum::OverheadBytes, lacking_overhead_bytes(volume));
+        set(Sum::OverheadOfWrittenBytes, if kept.extents > 0 { lacking_overhead_bytes(volume) } else { 0 });
         set(Sum::Written, (kept.extents > 0).into());
         set(Sum::Unshared, (inherited_bytes == 0).into());
         set(Sum::UnsharedAndWritten, (inherited_bytes == 0 && kept.extents > 0).into());

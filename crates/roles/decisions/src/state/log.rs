@@ -83,6 +83,7 @@ impl ControllerState {
             });
         };
         let extent = self.add_new_extent(id, extent);
+        self.space.note_first_extent(&self.volumes, id.volume);
         self.hold_writes_until_saved(id.volume);
         tracing::debug!(%id, purpose = ?open.purpose, slots = slots(&extent), waiting = open.waiting_slots, ?grade, "opened an extent");
         Ok(self.opened(id.volume, extent, grade))

@@ -11,7 +11,7 @@ use weir_core::{ExtentNumber, Location, Scheme};
 use weir_format::extent::{Name, Packer, Subject};
 use weir_format::runs::{self, Kind, Order, Rectangle, Source};
 use weir_wire::control::versions::{Holding, Review};
-use weir_wire::control::{Compressed, Garbage, Renew};
+use weir_wire::control::{Garbage, GarbageDetails, Renew};
 use weir_wire::node::MAX_CALL_SLOTS;
 use weir_wire::types::{Contents, Keeping};
 
@@ -81,6 +81,8 @@ pub(super) struct Kept {
     pub doubtful_bytes: u64,
     /// How much more the garbage would take if it were not compressed.
     pub dead_saved_bytes: u64,
+    /// So much is certain to be dead, whether or not moving the rest would gain anything.
+    pub least_dead_bytes: u64,
     /// The extent is of the log, sealed and has nothing live, so that it takes no flush to free it.
     pub is_dead: bool,
     /// It comes from a flush that is unfinished, whose sources still have all that it has.
@@ -98,6 +100,13 @@ impl Kept {
 
     pub fn raw_doubt(&self) -> f64 {
         self.raw_unless_pinned(self.doubtful_bytes)
+    }
+
+    /// Returns the part of a stripe's growth into copies that overwrites have made already, or that trims have saved.
+    fn raw_growth_behind_it(&self, copies: u8) -> f64 {
+        let (copies, stored_bytes) = (f64::from(copies), self.source.live_bytes + self.least_dead_bytes);
+        let whole_bytes = stored_bytes as f64 * (copies - self.scheme.expansion()).max(0.0);
+        if self.source.is_pinned { 0.0 } else { whole_bytes.min(self.least_dead_bytes as f64 * copies) }
     }
 
     fn raw_unless_pinned(&self, bytes: u64) -> f64 {
@@ -121,8 +130,10 @@ pub(super) struct Totals {
     /// The part of the runs' garbage that is certain, and how much more there may be than that.
     pub least_in_runs: f64,
     pub in_doubt: f64,
-    /// See [`Compressed::saved_bytes`].
+    /// See [`GarbageDetails::saved_bytes`].
     pub dead_saved_bytes: u64,
+    /// See [`GarbageDetails::unstriped_bytes`].
+    pub unstriped: f64,
     /// What comes back once the flushes that have begun are finished.
     pub twice_stored: f64,
     /// The indexes that putting short cold extents together would save, and the merge that saves the most.
@@ -205,9 +216,13 @@ impl Accounting {
         let Totals { twice_stored, dead, in_log, least_in_runs, in_indexes, floor, floor_of_runs, .. } =
             totals;
         let beyond = |bytes: f64, floor: f64| (bytes - floor) as u64;
-        let compressed = Compressed {
+        let slight_bytes =
+            dead.min(floor) + in_log.min(floor) + (least_in_runs + in_indexes).min(floor_of_runs);
+        let details = GarbageDetails {
             doubtful_bytes: beyond(totals.in_doubt + self.raw_bytes_of_fragments(), floor_of_runs),
             saved_bytes: totals.dead_saved_bytes,
+            unstriped_bytes: totals.unstriped as u64,
+            slight_bytes: if self.ownership.info.is_snapshot { 0 } else { slight_bytes as u64 },
         };
         let version = self.ownership.cell.settings().cluster_version;
         Garbage(
@@ -215,7 +230,7 @@ impl Accounting {
                 + beyond(dead, floor)
                 + beyond(in_log, floor)
                 + beyond(least_in_runs + in_indexes, floor_of_runs),
-            Added::if_switched_on(version, compressed),
+            Added::if_switched_on(version, details),
         )
     }
 
@@ -243,8 +258,11 @@ impl Accounting {
             floor_of_runs: raw_bytes(FLOOR_SLOTS / 2),
             ..Totals::default()
         };
-        let mut sources = Vec::new();
+        let (mut sources, has_useless_stripes) = (Vec::new(), self.has_useless_stripes());
         for extent in kept {
+            if has_useless_stripes {
+                totals.unstriped += extent.raw_growth_behind_it(self.ownership.limits.policy().copies());
+            }
             sources.push(extent.source);
             *if extent.is_twice_stored { &mut totals.twice_stored } else { &mut totals.live } +=
                 extent.source.live_bytes as f64 * extent.scheme.expansion();
@@ -349,6 +367,7 @@ impl Accounting {
             least_garbage_bytes: source.garbage_bytes,
             doubtful_bytes: 0,
             dead_saved_bytes: 0,
+            least_dead_bytes: dead_bytes,
             is_dead: live_bytes == 0 && !is_pinned && !self.is_being_flushed(number),
             is_twice_stored: false,
         }
@@ -393,6 +412,7 @@ impl Accounting {
                         0
                     },
                     dead_saved_bytes: dead.plain_bytes.saturating_sub(garbage_with(dead.least_bytes)),
+                    least_dead_bytes: garbage_with(dead.least_bytes),
                     is_dead: false,
                     is_twice_stored: *has_log && cold.rectangle.births() == *births,
                 }

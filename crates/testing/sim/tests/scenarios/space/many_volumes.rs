@@ -47,9 +47,7 @@ fn many_clones_get_all_that_was_offered_and_are_then_overwritten() {
     });
 }
 
-// E7: the controller cannot see what each volume holds besides its blocks, so it offers as if all held the most.
 #[test]
-#[should_panic(expected = "far too little was offered")]
 fn many_volumes_are_offered_nine_tenths_of_what_they_can_take() {
     let shape = Shape { max_extent_slots: 256, throttle: false, ..Shape::of_mebibytes(&[64; 5]) };
     let cluster = Cluster::new(0, shape);

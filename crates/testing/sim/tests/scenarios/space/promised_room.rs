@@ -191,7 +191,6 @@ fn overwrites_of_stripes_that_a_drain_has_made_useless_have_their_room_and_leave
 }
 
 #[test]
-#[should_panic(expected = "overwrites have taken offered room")]
 fn overwrites_of_useless_stripes_take_no_room_that_was_offered() {
     let cluster = striping_cell(&BARELY_FIT_FOR_STRIPES);
     let thin = write_stripes(&cluster);
