@@ -33,16 +33,25 @@ struct Tenant<'a> {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run_full(seed: u64) {
-    run_full_with_other_timing(seed, 0);
+    let random_share = SmallRng::seed_from_u64(!seed).one_of([256, 192, 128]);
+    run(seed, 0, Some(random_share));
 }
 
-/// Runs the cell and the volumes of one seed, in which events take another course for each `timing`.
+/// Runs the cell and the volumes of one seed with noise alone, and without pausing for offers. Events take another course for
+/// each `timing`.
 pub fn run_full_with_other_timing(seed: u64, timing: u64) {
+    run(seed, timing, None);
+}
+
+/// Of 256 parts of blocks, all but the `random_share` compress to next to nothing, each time that they are written.
+fn run(seed: u64, timing: u64, random_share: Option<u16>) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let mut shape = Shape { rebuild_after: Duration::from_secs(600), ..Shape::random(rng, true) };
     shape.capacities.iter_mut().for_each(|bytes| *bytes = (2 * *bytes).min(16 * MIB));
     tracing::info!(?shape);
     let cluster = Cluster::new(rng.random::<u64>() ^ timing, shape);
+    cluster.timeline.random_share.set(random_share.unwrap_or(256));
+    cluster.timeline.keeps_sizes.set(true);
     let copies = rng.one_of([2, 3]);
     let stripe = Stripe::new(2, copies - 1).ok();
     let stripe = stripe.filter(|stripe| stripe.width() < cluster.shape.domains() && rng.random_bool(0.3));
@@ -84,6 +93,9 @@ pub fn run_full_with_other_timing(seed: u64, timing: u64) {
         }
         cluster.world.run_for(rng.duration_up_to(Duration::from_secs(15)));
         cluster.check_headroom();
+        if random_share.is_some() && round > 0 {
+            tenants[0].take_what_is_offered(copies);
+        }
     }
 
     let volumes = Vec::from_iter(tenants.into_iter().map(|tenant| tenant.volume));
@@ -117,6 +129,17 @@ impl<'a> Tenant<'a> {
             }
             self.blocks += BLOCKS_PER_FILL;
         }
+    }
+
+    fn take_what_is_offered(&mut self, copies: u8) {
+        let offered = (self.cluster.status().free_bytes[&copies.to_string()] / BLOCK_BYTES as u64) as u32;
+        let wanted = (self.blocks + offered).min(self.volume.blocks);
+        self.cluster.world.block_on(self.fill(wanted));
+        assert!(
+            self.blocks + BLOCKS_PER_FILL > wanted,
+            "{} of {offered} offered blocks were refused",
+            wanted - self.blocks
+        );
     }
 
     async fn work(&mut self, fills_the_cell: bool) {

@@ -26,6 +26,8 @@ pub struct Timeline {
     pub host: Host,
     /// How many of 256 registers are written with random bytes. The others repeat one word.
     pub random_share: Cell<u16>,
+    /// Whether those are the same registers in every write, so that no overwrite is larger.
+    pub keeps_sizes: Cell<bool>,
     /// While nodes that were destroyed are away, the fewest failure domains that a cell has left.
     pub fewest_domains: Cell<Option<usize>>,
     /// Whether random faults have begun, after which nodes may have counted as lost.
@@ -46,6 +48,7 @@ impl Timeline {
         Self {
             host,
             random_share: Cell::new(if has_compressible_data { 128 } else { 256 }),
+            keeps_sizes: Cell::new(false),
             fewest_domains: Cell::new(None),
             has_faults: Cell::new(false),
             io_errors: RefCell::default(),

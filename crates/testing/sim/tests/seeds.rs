@@ -338,17 +338,17 @@ ranges! {
 
 #[test]
 fn a_small_full_cell_always_keeps_room_for_a_checkpoint() {
-    run_full(83500010);
+    run_full_of_noise(83500010);
 }
 
 #[test]
 fn no_new_blocks_are_admitted_against_garbage_that_has_passed_to_a_snapshot() {
-    [83500699, 83502552].into_iter().for_each(run_full);
+    [83500699, 83502552].into_iter().for_each(run_full_of_noise);
 }
 
 #[test]
 fn no_new_blocks_are_admitted_against_room_that_a_node_has_yet_to_give_back_when_it_stops_for_maintenance() {
-    [83501416, 83502317].into_iter().for_each(run_full);
+    [83501416, 83502317].into_iter().for_each(run_full_of_noise);
 }
 
 // These two seeds no longer reach what they once found. A flattening waits in a full cell by design, and for the trim see
@@ -361,7 +361,7 @@ fn a_clone_is_flattened_in_the_end() {
 
 #[test]
 fn a_small_full_cell_with_clones_takes_every_trim() {
-    run_full(93001352);
+    run_full_of_noise(93001352);
 }
 
 /// The map's cache of this seed is so small that it asks for one checkpoint after another.
@@ -377,7 +377,7 @@ fn fragments_do_not_make_checkpoints_take_more_than_cleaning_frees() {
 
 #[test]
 fn the_copies_of_the_metadata_leave_a_very_small_full_cell_its_reserves() {
-    run_full(2086);
+    run_full_of_noise(2086);
 }
 
 #[test]
@@ -394,4 +394,8 @@ fn a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_ti
 fn full_cells_of_unequally_compressed_data_keep_their_offers_and_take_overwrites() {
     let outcomes = outcomes_of("--unequal-blocks", 0..8, weir_sim::unequal::run_with_unequal_blocks);
     assert!(outcomes.map(|it| it.cleaned_bytes).sum::<u64>() > 0, "no seed has merged");
+}
+
+fn run_full_of_noise(seed: u64) {
+    weir_sim::run_full_with_other_timing(seed, 0);
 }

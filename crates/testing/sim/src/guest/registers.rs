@@ -9,6 +9,7 @@ use bytes::Bytes;
 use weir_core::slot::BLOCK_BYTES;
 
 use crate::history::{Value, WriteId};
+use crate::timeline::Timeline;
 
 const CUTS: [u64; 3] = [0, 517, 2051];
 pub const REGISTERS_PER_BLOCK: u32 = CUTS.len() as u32;
@@ -60,14 +61,15 @@ pub fn noise(bytes: usize) -> Bytes {
     words(1, bytes, true).into()
 }
 
-/// `salt` sets one volume's data apart from another's. Of 256 registers, all but the `random_share` repeat one word.
-pub fn fill(salt: u32, write: WriteId, registers: Registers, random_share: u16) -> Bytes {
-    let of_register = |register| {
+/// `salt` sets one volume's data apart from another's. Of 256 registers, all but the timeline's share repeat one word.
+pub fn fill(salt: u32, write: WriteId, registers: Registers, timeline: &Timeline) -> Bytes {
+    let of_register = |register: u32| {
         let first = u64::from(salt ^ register) << 32 | u64::from(write.0);
+        let lot = word_of(if timeline.keeps_sizes.get() { register.into() } else { first }, 1, true)[0];
         words(
             first,
             bytes_in(&(register..register + 1)) as usize,
-            u16::from(word_of(first, 1, true)[0]) < random_share,
+            u16::from(lot) < timeline.random_share.get(),
         )
     };
     registers.map(of_register).collect::<Vec<_>>().concat().into()

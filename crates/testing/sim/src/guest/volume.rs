@@ -224,7 +224,7 @@ impl Volume {
     }
 
     pub(super) fn data_of(&self, write: WriteId, registers: Registers) -> bytes::Bytes {
-        registers::fill(self.family.salt, write, registers, self.timeline.random_share.get())
+        registers::fill(self.family.salt, write, registers, &self.timeline)
     }
 
     fn next_write(&self, sender: Rc<Lifetime>) -> (WriteId, Moment) {
