@@ -15,7 +15,7 @@ Three other changes mended tests that were wrong or out of date, and those are a
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left` | It waits 5 s before it hides the disks | An idle volume's checkpoint was due, and [is no longer acknowledged on a hidden disk](bugs/write-on-a-disk-just-hidden.md) | **Weaker, and the old test was not wrong.** It asked only that a guest's write waits. In its scene the checkpoint now uses up the time for waiting, so the write is refused. The fix is right, and the refusal is [an open bug](bugs/write-on-a-disk-just-hidden.md#what-is-open). The old timing of the two cases that wait is now kept in `a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it`, which is expected to fail. The second reader has checked that it demands the wait, the write and the data |
+| `writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left` | It waits 5 s before it hides the disks | An idle volume's checkpoint was due, and [is no longer acknowledged on a hidden disk](bugs/write-on-a-disk-just-hidden.md) | **Weaker, and the old test was not wrong.** It asked only that a guest's write waits. In its scene the checkpoint now uses up the time for waiting, so the write is refused. The fix is right, and the refusal is [an open bug](bugs/write-on-a-disk-just-hidden.md#a-checkpoint-used-up-the-wait). The old timing of the two cases that wait is now kept in `a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it`, which is expected to fail. The second reader has checked that it demands the wait, the write and the data |
 | `a_guest_that_has_left_no_longer_holds_a_backup_back` | Its nodes have 2 spindles and not 4. The limit is still 1.2 | [The ratio fell to 1.196](bugs/rollback-overtook-a-backup.md) | **Slightly weaker.** The cell was changed to meet the limit. It tests speed and no fault, and a pace that never ended would still give a ratio near 1 |
 | The seeds that lose the store together with nodes | An operator gives the word that status advises, if it names only harmed nodes | [A node that has not found its disks no longer counts as heard](bugs/unmounted-node-was-heard.md) | Weaker for a good reason: the old rule served older bytes. The checks of data are the same. But a needless wait for a harmed node now passes, except in the half of the seeds that have the word in advance |
 | `a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered` | It is no longer unaided. It demands advice for just the destroyed node, and follows it | The same | Weaker for that good reason. Its variant with the word in advance is as it was |

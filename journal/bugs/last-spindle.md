@@ -26,8 +26,10 @@ No fix was tried: the node's record would have to say so. `a_node_whose_last_spi
 
 **The fix.** While a spindle is astray they wait 60 s, as for any shortage that may end by itself. The test is `writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_seconds`.
 
-**What is left.** After that they get ENOSPC, and `an_overwrite_waits_for_as_long_as_the_paths_of_most_spindles_are_away` is expected to fail. Until version 9 is on, the controller cannot tell such a disk from one that was told to drain, so they wait only 3 s.
+**After a minute** they still got ENOSPC in a nearly empty cell, as an independent test of the known issues showed at 7384e329. The controller gave up on any log that had got no extent for so long, since it had thrown away placement's reason.
+That reason is now kept with the wait, and status shows it. A wait that the nodes with missing paths would end does not run out, like one for a suspect node. The test is `an_overwrite_waits_for_as_long_as_the_paths_of_most_spindles_are_away`.
+
+**The cost.** Guests wait for a path that may never return, which we had first rejected. But a guest that gets ENOSPC gives up its file system although no room is lacking, and status names the disk and the cure.
 A cell that keeps its headroom but is full without those spindles refuses new blocks as any full cell does.
 
 **What was rejected.** To go on counting the spindle lets writes take the headroom, which is the bug above. To write to it would acknowledge data that the next start does not find.
-To wait without end would hang guests on a path that may never return.

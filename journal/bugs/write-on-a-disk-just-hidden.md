@@ -21,16 +21,16 @@ A disk that is given as a directory needs two calls. We did not measure a node's
 
 What was stored before a disk was hidden is still moved without counting as degraded.
 
-## What is open
+## A checkpoint used up the wait
 
-Writes wait for room for 60 s, and an idle volume's checkpoint can use that time up. If the paths of too many spindles go just as one is due, the guest's first write two minutes later is refused. Release 0.4.0 acknowledged the checkpoint on the hidden disks, and so let that write wait. Nothing is lost.
+Writes waited for room for 60 s, and an idle volume's checkpoint could use that time up. If the paths of too many spindles went just as one was due, the guest's first write two minutes later was refused. Release 0.4.0 acknowledged the checkpoint on the hidden disks, and so let that write wait. Nothing is lost.
 We first took the refusal for right, and changed the timing of the test that showed it. An independent reading of the replaced tests found that the old timing was not wrong.
-It is back as `a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it`, which is expected to fail. A fix would count the wait from the guest's write. We had no time to try that.
+It is back as `a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it`. It passes since [no wait for paths ends in a refusal](last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds).
 
 ## Tests
 
 `no_write_is_acknowledged_on_a_disk_that_has_just_been_hidden` shows it.
 
-`writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left` hid the disks at the very moment of an idle volume's checkpoint, which was then acknowledged on them. That checkpoint now waits, and after two minutes the volume refuses writes.
+`writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left` hid the disks at the very moment of an idle volume's checkpoint, which was then acknowledged on them. That checkpoint now waits.
 The test now lets the checkpoint pass first, and demands what it did.
 `a_hidden_disk_is_reported_until_its_path_leads_to_it_again_and_is_not_replaced` demanded that appends to a hidden disk succeed. It now makes them just before.

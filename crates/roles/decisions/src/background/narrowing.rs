@@ -48,7 +48,9 @@ impl NarrowedSizes {
     /// Returns None if the extent is not too wide, or if its policy allows nothing narrower.
     pub fn of(cx: &Context, space: &SpaceAccounts, extent: &Extent, policy: Policy) -> Option<Self> {
         let (scheme, slots) = (extent.layout.scheme(), slots(extent));
-        if !space.is_too_wide(scheme) || space.domains() <= policy.copies().into() || is_open(extent) {
+        let copies = usize::from(policy.copies());
+        let are_copies_better = copies < scheme.width() && copies <= space.domains();
+        if !space.is_too_wide(scheme) || !are_copies_better || is_open(extent) {
             return None;
         }
         let is_kept = space.keeps_pieces_of(extent);
@@ -252,7 +254,7 @@ impl Repairs {
             return Visit::Done;
         }
         let scheme = best_sturdy_scheme(env, policy, id);
-        assert!(!env.space.is_too_wide(scheme), "extent {id} would be narrowed without end");
+        assert!(scheme.width() < extent.layout.scheme().width(), "extent {id} would be narrowed without end");
         let Some(targets) = env.space.place_narrowed(env.cx, env.volumes, env.extents, id, scheme) else {
             return Visit::NoRoom;
         };

@@ -33,6 +33,11 @@ impl Node {
         self.listed(Tier::Slow, Service::Active).any(|disk| !self.disks.astray.contains(&disk.path))
     }
 
+    /// Whether it would take new pieces if the paths of its spindles led to them again.
+    pub fn awaits_paths(&self) -> bool {
+        self.is_up() && !self.is_cordoned() && self.has_active_spindle() && !self.has_spindle_for_new_pieces()
+    }
+
     pub(super) fn drains_its_last_spindles(&self) -> bool {
         !self.has_active_spindle()
             && (self.has(Tier::Slow, Service::Draining) || self.has(Tier::Slow, Service::DrainOrdered))

@@ -129,6 +129,7 @@ impl SpaceAccounts {
         }
         self.keep_room_for_promises(&sums);
         self.read_levels();
+        self.watch_stripes(volumes);
         self.watch_swellings(now, volumes);
         volumes.forget_changes();
     }

@@ -61,6 +61,7 @@ pub use merge_turns::{MergeLoad, Turn};
 pub use moves::{Move, planned_node};
 use pending_frees::PendingFrees;
 pub use piece_ids::PieceIds;
+pub use refusals::Lack;
 use refusals::Waits;
 pub use reserve::Limits;
 pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
@@ -131,6 +132,8 @@ pub struct SpaceAccounts {
     changed_bytes: u64,
     parts: sums::Parts,
     is_tight: bool,
+    /// Whether an output has become copies for want of a place, and stripes have had less room than copies since.
+    are_stripes_scarce: bool,
     /// Whether the recorders have no room for the records of more data.
     pub is_metadata_full: bool,
     /// Until when some writer is taken to be waiting for space.
@@ -189,6 +192,7 @@ impl SpaceAccounts {
             changed_bytes: 0,
             parts: Default::default(),
             is_tight: false,
+            are_stripes_scarce: false,
             is_metadata_full: false,
             waiting_until: Instant::default(),
             garbage: GarbagePlan::default(),

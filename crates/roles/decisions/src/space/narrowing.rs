@@ -3,7 +3,7 @@
 //!
 //! If all of them do, their room is kept and they break no headroom, so writes go on. Otherwise the headroom is broken.
 
-use weir_core::{ExtentId, NodeId, Scheme};
+use weir_core::{ExtentId, NodeId, Scheme, slot};
 use weir_host::Instant;
 use weir_placement::{Mode, Narrowing, Nodes};
 
@@ -119,7 +119,7 @@ impl SpaceAccounts {
     }
 
     /// Chooses the nodes for an extent's narrower scheme. Where not all fit, it takes no more than new data could, so the
-    /// cell is no worse than full when the nodes come back.
+    /// cell is no worse than full when the nodes come back. Copies in every domain have no headroom to keep, and leave what repair does.
     pub fn place_narrowed(
         &mut self,
         cx: &mut Context,
@@ -130,9 +130,21 @@ impl SpaceAccounts {
     ) -> Option<Nodes> {
         let floor =
             if self.keeps_room_to_narrow() { Level::checkpoint_bytes } else { Level::overwrite_floor_bytes };
-        let limits = Limits::above(Mode::KeepHeadroom, self.placeable_schemes(volumes, floor));
+        let limits = match self.is_too_wide(scheme) {
+            true => Limits::in_bare_room(self.bare_room_for_trims(volumes)),
+            false => Limits::above(Mode::KeepHeadroom, self.placeable_schemes(volumes, floor)),
+        };
+        let slots = slots(&extents[&id]);
         self.apart_from_wide_extents(|space| {
-            space.place_rewrite(cx, extents, &limits, id, scheme, slots(&extents[&id])).ok()
+            let nodes = space.place_rewrite(cx, extents, &limits, id, scheme, slots).ok()?;
+            space
+                .unless_under_bare_floor(
+                    volumes,
+                    &limits,
+                    nodes,
+                    slot::piece_bytes(scheme.piece_slots(slots)),
+                )
+                .ok()
         })
     }
 

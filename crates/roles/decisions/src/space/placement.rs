@@ -3,7 +3,7 @@
 use rand::seq::IndexedRandom;
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, Policy, Scheme, slot};
-use weir_placement::{Nodes, Request};
+use weir_placement::{Nodes, Refusal, Request};
 use weir_wire::control::runs::OpenOutput;
 use weir_wire::control::{Grade, Open, Purpose, WriteAdmission};
 use weir_wire::types::{Extent, ExtentState, Origin};
@@ -67,27 +67,31 @@ fn mean_flash_bytes(nodes: &Membership) -> u64 {
 }
 
 impl SpaceAccounts {
-    /// Chooses the size and the nodes of a new extent, and says which writes it may take. Returns None if it must wait.
+    /// Chooses the size and the nodes of a new extent, and says which writes it may take, or why it must wait.
     pub fn allocate(
         &mut self,
         cx: &mut Context,
-
         nodes: &Membership,
         volumes: &Volumes,
         extents: &Extents,
         policy: Policy,
         open: &Open,
-    ) -> Option<(Extent, Grade)> {
+    ) -> Result<(Extent, Grade), Refusal> {
         let grade = self.grade(volumes, policy, open);
         let Some(allowed) = self.allowed_slots(volumes, policy, grade, open) else {
             self.await_turn(cx.now, open);
-            return None;
+            return Err(Refusal::UnderFloor);
         };
-        self.take_turn(cx.now, volumes, open).then_some(())?;
+        if !self.take_turn(cx.now, volumes, open) {
+            return Err(Refusal::UnderFloor);
+        }
         let wish = Wish { open, policy, least_slots: 1 };
         let (placement, grade) = match self.find_placement(cx, nodes, volumes, allowed, &wish) {
-            Some(placement) => (placement, grade),
-            None => (self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish)?, Grade::Gc),
+            Ok(placement) => (placement, grade),
+            Err(why) => (
+                self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish).ok_or(why)?,
+                Grade::Gc,
+            ),
         };
         let origin = match open.purpose {
             Purpose::Cleaning { .. } | Purpose::CopyingOut => Origin::Cleaner,
@@ -100,10 +104,10 @@ impl SpaceAccounts {
             self.note_room_for_writer(cx.now);
         }
         self.note_placed(cx.now, policy, open.purpose, grade);
-        Some((extent, grade.max(least_grade(open.purpose))))
+        Ok((extent, grade.max(least_grade(open.purpose))))
     }
 
-    /// Chooses the size and the nodes of an output, out of the cleaners' reserve. Returns None if it must wait.
+    /// Chooses the size and the nodes of an output, out of the cleaners' reserve, or says why it must wait.
     ///
     /// Sources are freed only once they have been passed. So where room is short, what fits one output gets all of it or waits.
     /// One that `can_wait` is never cut short, and stays out of the last reserve.
@@ -115,7 +119,7 @@ impl SpaceAccounts {
         extents: &Extents,
         policy: Policy,
         (number, call, can_wait): (ExtentNumber, &OpenOutput, bool),
-    ) -> Option<Extent> {
+    ) -> Result<Extent, Refusal> {
         let least_slots = call.least_slots;
         let slots = call.slots.min(self.settings.max_output_slots(policy)).max(least_slots);
         let worthwhile_slots = WORTHWHILE_OUTPUT_SLOTS.clamp(least_slots, slots);
@@ -138,24 +142,30 @@ impl SpaceAccounts {
             notes: Default::default(),
             garbage: call.garbage,
         };
-        let allowed = self.allowed_slots(volumes, policy, Grade::Gc, &open)?;
+        let allowed = self.allowed_slots(volumes, policy, Grade::Gc, &open).ok_or(Refusal::UnderFloor)?;
         let wish = Wish { open: &open, policy, least_slots: worthwhile_slots };
         let is_whole =
             |it: &Placement| it.slots >= open.waiting_slots || matches!(it.scheme, Scheme::Copies(_));
-        let placement =
-            self.find_placement(cx, nodes, volumes, allowed, &wish).filter(|it| !can_wait || is_whole(it));
-        let mut placement = placement.or_else(|| {
-            (!can_wait).then_some(())?;
+        let placement = self
+            .find_placement(cx, nodes, volumes, allowed, &wish)
+            .and_then(|it| if !can_wait || is_whole(&it) { Ok(it) } else { Err(Refusal::UnderFloor) });
+        let mut placement = placement.or_else(|why| {
+            if can_wait {
+                return Err(why);
+            }
             let is_any_use = self.stands_still(cx.now, extents, policy.copies());
             let wish =
                 Wish { least_slots: if is_any_use { least_slots } else { open.waiting_slots }, ..wish };
-            self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish)
+            self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish).ok_or(why)
         })?;
         self.note_placed(cx.now, policy, open.purpose, Grade::Gc);
-        if let Scheme::Stripe(stripe) = &mut placement.scheme {
-            *stripe = stripe.in_long_units(call.gate);
+        match &mut placement.scheme {
+            Scheme::Stripe(stripe) => *stripe = stripe.in_long_units(call.gate),
+            Scheme::Copies(_) => {
+                self.are_stripes_scarce |= self.stripe_for(cx, policy, placement.slots).is_some()
+            }
         }
-        Some(self.new_extent(nodes, number, Origin::Cold(call.gate), placement))
+        Ok(self.new_extent(nodes, number, Origin::Cold(call.gate), placement))
     }
 
     fn new_extent(
@@ -263,18 +273,19 @@ impl SpaceAccounts {
         volumes: &Volumes,
         most_slots: u32,
         wish @ &Wish { open, policy, least_slots }: &Wish,
-    ) -> Option<Placement> {
+    ) -> Result<Placement, Refusal> {
         let limits = self.common_limits(volumes, policy, open.purpose);
         // Only the holder of the last reserve can count on another extent for the rest of a victim.
         let is_for_a_victim = matches!(open.purpose, Purpose::Cleaning { .. })
             && self.is_tight()
             && (open.number.is_cold() || !self.is_broken(policy));
         let least_slots = if is_for_a_victim { open.waiting_slots } else { least_slots }.max(MIN_SLOTS);
-        let smaller = (most_slots > least_slots).then_some(least_slots);
-        [most_slots]
-            .into_iter()
-            .chain(smaller)
-            .find_map(|slots| self.best_placement(cx, nodes, volumes, slots, wish, &limits))
+        match self.best_placement(cx, nodes, volumes, most_slots, wish, &limits) {
+            Err(_) if most_slots > least_slots => {
+                self.best_placement(cx, nodes, volumes, least_slots, wish, &limits)
+            }
+            placed => placed,
+        }
     }
 
     /// In the last reserve, any size is better than none.
@@ -304,7 +315,9 @@ impl SpaceAccounts {
             .last_reserve_limits(cx.now, nodes, volumes, extents, policy, open)
             .iter()
             .find_map(|limits| {
-                sizes.clone().find_map(|slots| self.best_placement(cx, nodes, volumes, slots, wish, limits))
+                sizes
+                    .clone()
+                    .find_map(|slots| self.best_placement(cx, nodes, volumes, slots, wish, limits).ok())
             })?;
         self.grant_reserve(cx.now, volumes, open.volume);
         Some(placement)
@@ -319,7 +332,7 @@ impl SpaceAccounts {
         slots: u32,
         wish @ &Wish { open, policy, .. }: &Wish,
         limits: &Limits,
-    ) -> Option<Placement> {
+    ) -> Result<Placement, Refusal> {
         let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.is_tight())
             || open.purpose == Purpose::CopyingOut;
         let stripe = self.stripe_for(cx, policy, slots).filter(|&stripe| {
@@ -328,19 +341,20 @@ impl SpaceAccounts {
         let striped = stripe.and_then(|stripe| {
             // The padding takes its room anyway, and a victim's garbage that became padding would never come back.
             let with_padding = slots.next_multiple_of(stripe.data_pieces() as u32).min(open.slots);
-            self.place(cx, (nodes, volumes), stripe, slots.max(with_padding), open, limits)
+            self.place(cx, (nodes, volumes), stripe, slots.max(with_padding), open, limits).ok()
         });
-        if striped.is_some() && !self.is_tight() {
-            return striped;
-        }
+        let striped = match striped {
+            Some(striped) if !self.is_tight() => return Ok(striped),
+            striped => striped,
+        };
         let mut copied =
             self.place(cx, (nodes, volumes), Scheme::Copies(policy.copies()), slots, open, limits);
         copied.iter_mut().for_each(|placement| self.choose_first_copy(cx, nodes, &mut placement.nodes));
         let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).collect();
         let room_after =
             |placement: &Placement| self.map.room_after(&placement.nodes, placement.piece_bytes(), &in_use);
-        let striped =
-            striped.filter(|it| copied.as_ref().is_none_or(|copied| room_after(copied) <= room_after(it)));
+        let striped = striped
+            .filter(|it| copied.as_ref().ok().is_none_or(|copied| room_after(copied) <= room_after(it)));
         // Only a stripe may be longer than the largest extent, since no piece may.
         let most_copied_slots = match open.number.is_cold() {
             true => self.settings.max_piece_slots(),
@@ -349,7 +363,7 @@ impl SpaceAccounts {
         if striped.is_none() && slots > most_copied_slots {
             return self.best_placement(cx, nodes, volumes, most_copied_slots, wish, limits);
         }
-        striped.or(copied)
+        striped.map_or(copied, Ok)
     }
 
     fn place(
@@ -360,7 +374,7 @@ impl SpaceAccounts {
         slots: u32,
         open: &Open,
         limits: &Limits,
-    ) -> Option<Placement> {
+    ) -> Result<Placement, Refusal> {
         let wanted = (scheme, slot::piece_bytes(scheme.piece_slots(slots)), limits);
         self.vain_searches
             .unless_repeated(cx, wanted, |cx| self.search(cx, cell, scheme, slots, open, limits))
@@ -374,23 +388,24 @@ impl SpaceAccounts {
         slots: u32,
         open: &Open,
         limits: &Limits,
-    ) -> Option<Placement> {
+    ) -> Result<Placement, Refusal> {
         let (piece_bytes, Limits { mode, protected, .. }) =
             (slot::piece_bytes(scheme.piece_slots(slots)), limits);
         let mut place = |avoid: &[NodeId]| {
             let chosen =
                 self.map.place(Request { scheme, piece_bytes, avoid, mode: *mode, protected }, &mut cx.rng);
-            chosen.ok().filter(|chosen| self.keeps_bare_floor(volumes, limits, chosen, piece_bytes))
+            chosen.and_then(|chosen| self.unless_under_bare_floor(volumes, limits, chosen, piece_bytes))
         };
         let chosen = match place(&open.avoid) {
-            None if !open.avoid.is_empty() => {
+            Err(_) if !open.avoid.is_empty() => {
                 // The worst come first, and the caller may know of a death that the cell has yet to notice.
                 let (any, counts) = (place(&[])?, (1..open.avoid.len()).take(MAX_WORST_AVOIDED));
-                counts.map_while(|worst| place(&open.avoid[..worst])).last().unwrap_or(any)
+                counts.map_while(|worst| place(&open.avoid[..worst]).ok()).last().unwrap_or(any)
             }
             placed => placed?,
         };
-        let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();
+        let copies = volumes.copies_in_use().map(Scheme::Copies);
+        let in_use = Vec::from_iter(copies.chain(protected.iter().map(|it| it.scheme)).chain([scheme]));
         // Only a busy log asks to be apart from its last nodes.
         let last_nodes = open.apart_from.get().map_or(&[][..], Vec::as_slice);
         let least_flash_bytes = if last_nodes.is_empty() { 0 } else { FLASH_PER_BUSY_PIECE * piece_bytes };
@@ -406,11 +421,11 @@ impl SpaceAccounts {
         let mut left_out = Vec::from_iter(open.avoid.iter().copied().filter(|node| !chosen.contains(node)));
         let nodes = unwanted.into_iter().fold(chosen, |chosen, unwanted| {
             left_out.extend(unwanted);
-            let chosen = self.going_round(&left_out, chosen, piece_bytes, &in_use, &mut place);
+            let chosen = self.going_round(&left_out, chosen, piece_bytes, &in_use, |avoid| place(avoid).ok());
             left_out.retain(|node| !chosen.contains(node));
             chosen
         });
-        Some(Placement { scheme, slots, nodes })
+        Ok(Placement { scheme, slots, nodes })
     }
 
     pub fn set_late_nodes(&mut self, nodes: Vec<NodeId>) {

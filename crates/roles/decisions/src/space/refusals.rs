@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use weir_core::Policy;
 use weir_host::Instant;
+use weir_placement::Refusal;
 use weir_wire::control::{Grade, Purpose};
 use weir_wire::types::NodeState;
 
@@ -25,6 +26,27 @@ const TRIMS_GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// A log that waits asks many times a second, so after this long nobody is waiting.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
+/// What a log lacks in order to get an extent.
+#[derive(Clone, Copy, Debug)]
+pub enum Lack {
+    /// No new extent could be saved.
+    Recorders,
+    Place(Refusal),
+}
+
+impl Lack {
+    /// Whether the nodes that wait for the paths of their spindles would make up for it. Their room has not gone, and their
+    /// return needs no more than a mount.
+    fn is_for_paths(self, nodes: &Membership) -> bool {
+        let astray = nodes.iter().filter(|(_, node)| node.awaits_paths()).count();
+        match self {
+            Self::Place(Refusal::TooFewAvailable { needed, available }) => available + astray >= needed,
+            Self::Place(Refusal::NoRoom { .. } | Refusal::NoHeadroom { .. }) => astray > 0,
+            Self::Place(Refusal::TooFewDomains { .. } | Refusal::UnderFloor) | Self::Recorders => false,
+        }
+    }
+}
+
 /// The waits of the logs with one number of copies: for checkpoints, for trims and for writes.
 #[derive(Default)]
 pub(super) struct Waits([Option<Wait>; 3]);
@@ -39,6 +61,7 @@ struct Wait {
     progressed_at: Instant,
     asked_at: Instant,
     is_refused: bool,
+    why: Lack,
 }
 
 impl Wait {
@@ -88,7 +111,14 @@ impl SpaceAccounts {
     }
 
     /// Notes that an extent could not be placed. Returns whether the clients that wait for it are to be refused.
-    pub fn gives_up(&mut self, now: Instant, extents: &Extents, policy: Policy, purpose: Purpose) -> bool {
+    pub fn gives_up(
+        &mut self,
+        now: Instant,
+        (nodes, extents): (&Membership, &Extents),
+        policy: Policy,
+        purpose: Purpose,
+        why: Lack,
+    ) -> bool {
         let index = match purpose {
             Purpose::Gc => 0,
             Purpose::Trims => 1,
@@ -103,10 +133,11 @@ impl SpaceAccounts {
         let best_bytes = i128::from(level.free_bytes) - i128::from(self.deficit_bytes);
 
         let wait = &mut self.waits[Self::index_of(policy.copies())].0[index];
-        wait.take_if(|wait| !wait.is_current(now) || best_bytes > wait.best_bytes);
-        let new = Wait { best_bytes, improved_at: now, progressed_at: now, asked_at: now, is_refused: false };
+        wait.take_if(|wait| !wait.is_current(now) || best_bytes > wait.best_bytes || why.is_for_paths(nodes));
+        let new =
+            Wait { best_bytes, improved_at: now, progressed_at: now, asked_at: now, is_refused: false, why };
         let wait = wait.get_or_insert(new);
-        (wait.asked_at, wait.is_refused) = (now, now - wait.progressed_at >= timeout);
+        (wait.asked_at, wait.is_refused, wait.why) = (now, now - wait.progressed_at >= timeout, why);
         wait.is_refused
     }
 
@@ -130,10 +161,11 @@ impl SpaceAccounts {
 
     /// Whether clients of volumes with so many copies have lately been refused for want of an extent.
     pub fn has_given_up(&self, now: Instant, copies: u8) -> bool {
-        self.waits[Self::index_of(copies)]
-            .0
-            .iter()
-            .flatten()
-            .any(|wait| wait.is_refused && wait.is_current(now))
+        self.why_given_up(now, copies).is_some()
+    }
+
+    pub fn why_given_up(&self, now: Instant, copies: u8) -> Option<Lack> {
+        let mut waits = self.waits[Self::index_of(copies)].0.iter().flatten();
+        waits.find(|wait| wait.is_refused && wait.is_current(now)).map(|wait| wait.why)
     }
 }

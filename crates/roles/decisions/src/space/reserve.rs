@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use weir_core::slot::{self, SLOT_BYTES};
-use weir_core::{NodeId, Policy, Scheme, VolumeId};
+use weir_core::{Policy, Scheme, VolumeId};
 use weir_host::Instant;
-use weir_placement::{Mode, OWN_MAP_BYTES, ProtectedScheme};
+use weir_placement::{Mode, Nodes, OWN_MAP_BYTES, ProtectedScheme, Refusal};
 use weir_wire::control::{Open, Purpose};
 
 use super::SpaceAccounts;
@@ -45,7 +45,7 @@ impl Limits {
         Self { mode, protected, bare_floor_bytes: 0 }
     }
 
-    fn in_bare_room(bare_floor_bytes: u64) -> Self {
+    pub(super) fn in_bare_room(bare_floor_bytes: u64) -> Self {
         Self { mode: Mode::RoomOnly, protected: Vec::new(), bare_floor_bytes }
     }
 }
@@ -252,17 +252,18 @@ impl SpaceAccounts {
         modes.filter_map(move |mode| Some(Limits { mode, ..Limits::in_bare_room(floor_bytes?) }))
     }
 
-    /// Whether a placement leaves the bare room that `limits` ask for, to the most copies that can still be written.
-    pub(super) fn keeps_bare_floor(
+    /// Checks that a placement leaves the bare room that `limits` ask for, to the most copies that can still be written.
+    pub(super) fn unless_under_bare_floor(
         &self,
         volumes: &Volumes,
         limits: &Limits,
-        nodes: &[NodeId],
+        nodes: Nodes,
         piece_bytes: u64,
-    ) -> bool {
-        let room_for = |copies| self.map.bare_room_bytes(Scheme::Copies(copies), nodes, piece_bytes);
-        limits.bare_floor_bytes == 0
-            || volumes.copies_in_use().filter_map(room_for).all(|bytes| bytes >= limits.bare_floor_bytes)
+    ) -> Result<Nodes, Refusal> {
+        let room_for = |copies| self.map.bare_room_bytes(Scheme::Copies(copies), &nodes, piece_bytes);
+        let keeps_floor = limits.bare_floor_bytes == 0
+            || volumes.copies_in_use().filter_map(room_for).all(|bytes| bytes >= limits.bare_floor_bytes);
+        if keeps_floor { Ok(nodes) } else { Err(Refusal::UnderFloor) }
     }
 
     /// A stripe is built in the last reserve too, since it needs no checkpoint to give it back. But where room is
@@ -315,9 +316,21 @@ impl SpaceAccounts {
     }
 
     /// Returns the floors that a placement must keep. There are none while room is ample, since each costs a search and
-    /// no one extent could reach it.
+    /// no one extent could reach it. But the room of stripes can run out long before that of copies.
     fn floors(&self, volumes: &Volumes, floor: impl Fn(&Level) -> u64) -> Vec<ProtectedScheme> {
-        if self.is_tight() { self.placeable_schemes(volumes, floor) } else { Vec::new() }
+        match (self.is_tight(), self.are_stripes_scarce) {
+            (true, _) => self.placeable_schemes(volumes, floor),
+            (false, true) => self.placeable_schemes(volumes, |_| 0),
+            (false, false) => Vec::new(),
+        }
+    }
+
+    pub(super) fn watch_stripes(&mut self, volumes: &Volumes) {
+        let is_scarce = |policy: Policy| match self.cold_scheme(policy) {
+            Scheme::Copies(_) => false,
+            stripe => self.map.free_bytes(stripe) < self.level(policy.copies()).free_bytes,
+        };
+        self.are_stripes_scarce = self.are_stripes_scarce && volumes.policies().any(is_scarce);
     }
 
     pub(super) fn placeable_schemes(

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 
 use weir_core::Scheme;
 use weir_host::Instant;
+use weir_placement::Refusal;
 
 use super::Limits;
 use crate::context::Context;
@@ -18,6 +19,7 @@ struct VainSearch {
     scheme: Scheme,
     piece_bytes: u64,
     limits: Limits,
+    why: Refusal,
     stands_until: Instant,
 }
 
@@ -27,22 +29,23 @@ impl VainSearches {
         &self,
         cx: &mut Context,
         (scheme, piece_bytes, limits): (Scheme, u64, &Limits),
-        search: impl FnOnce(&mut Context) -> Option<T>,
-    ) -> Option<T> {
+        search: impl FnOnce(&mut Context) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
         let mut vain = self.0.borrow_mut();
         vain.retain(|it| cx.now < it.stands_until);
-        if vain.iter().any(|it| it.scheme == scheme && it.piece_bytes <= piece_bytes && it.limits == *limits)
-        {
-            return None;
+        let is_repeated =
+            |it: &&VainSearch| it.scheme == scheme && it.piece_bytes <= piece_bytes && it.limits == *limits;
+        if let Some(earlier) = vain.iter().find(is_repeated) {
+            return Err(earlier.why);
         }
-        search(cx).or_else(|| {
+        search(cx).inspect_err(|&why| {
             vain.push(VainSearch {
                 scheme,
                 piece_bytes,
                 limits: limits.clone(),
+                why,
                 stands_until: cx.now + cx.patience,
             });
-            None
         })
     }
 }
@@ -67,10 +70,11 @@ mod tests {
         let mut searches = |millis: u64, piece_bytes, mode| {
             let (limits, mut has_searched) = (Limits::above(mode, Vec::new()), false);
             cx.now = Instant(millis * 1_000_000);
-            vain.unless_repeated(&mut cx, (Scheme::Copies(2), piece_bytes, &limits), |_| {
+            let outcome = vain.unless_repeated(&mut cx, (Scheme::Copies(2), piece_bytes, &limits), |_| {
                 has_searched = true;
-                None::<()>
+                Err::<(), _>(Refusal::UnderFloor)
             });
+            assert_eq!(outcome, Err(Refusal::UnderFloor));
             has_searched
         };
         let (usual, other) = (Mode::KeepHeadroom, Mode::RoomOnly);

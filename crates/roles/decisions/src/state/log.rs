@@ -8,7 +8,7 @@ use weir_wire::types::{Extent, ExtentState, Origin};
 
 use super::ControllerState;
 use crate::extents::{is_open, piece_bytes, raw_bytes, slots, spares};
-use crate::space::Growth;
+use crate::space::{Growth, Lack};
 
 const MAX_CHECKPOINT_BYTES: usize = 256 << 10;
 
@@ -59,34 +59,36 @@ impl ControllerState {
                 Growth::NotRefused => {}
             }
         }
-        let allocated = match self.cell.stale_store(self.cx.now) {
-            Some(_) => None,
-            None if is_denied => None,
-            None => {
-                self.space.allocate(&mut self.cx, &self.nodes, &self.volumes, &self.extents, policy, &open)
-            }
-        };
-        let Some((extent, grade)) = allocated else {
-            tracing::debug!(?open, level = ?self.space.level(policy.copies()), "no room for an extent");
-            // Its wait says nothing about the cell.
-            if open.purpose == Purpose::Writes && self.space.is_held_up_by_swelling(id.volume) {
-                return Ok(Opened::Wait { space: self.space.summary() });
-            }
-            if self.space.note_waiting(self.cx.now, policy) {
-                self.dispatch();
-            }
-            let space = self.space.summary();
-            let gives_up = self.space.gives_up(self.cx.now, &self.extents, policy, open.purpose);
-            return Ok(match gives_up {
-                true => Opened::Nowhere { gate: Gate::ALWAYS, space },
-                false => Opened::Wait { space },
-            });
+        if is_denied || self.cell.stale_store(self.cx.now).is_some() {
+            return Ok(self.turn_down(&open, Lack::Recorders));
+        }
+        let Self { cx, nodes, volumes, extents, space, .. } = self;
+        let (extent, grade) = match space.allocate(cx, nodes, volumes, extents, policy, &open) {
+            Ok(allocated) => allocated,
+            Err(why) => return Ok(self.turn_down(&open, Lack::Place(why))),
         };
         let extent = self.add_new_extent(id, extent);
         self.space.note_first_extent(&self.volumes, id.volume);
         self.hold_writes_until_saved(id.volume);
         tracing::debug!(%id, purpose = ?open.purpose, slots = slots(&extent), waiting = open.waiting_slots, ?grade, "opened an extent");
         Ok(self.opened(id.volume, extent, grade))
+    }
+
+    fn turn_down(&mut self, open: &Open, why: Lack) -> Opened {
+        let policy = self.volumes[open.volume].record.info.policy;
+        tracing::debug!(?open, ?why, level = ?self.space.level(policy.copies()), "no room for an extent");
+        // Its wait says nothing about the cell.
+        if open.purpose == Purpose::Writes && self.space.is_held_up_by_swelling(open.volume) {
+            return Opened::Wait { space: self.space.summary() };
+        }
+        if self.space.note_waiting(self.cx.now, policy) {
+            self.dispatch();
+        }
+        let space = self.space.summary();
+        match self.space.gives_up(self.cx.now, (&self.nodes, &self.extents), policy, open.purpose, why) {
+            true => Opened::Nowhere { gate: Gate::ALWAYS, space },
+            false => Opened::Wait { space },
+        }
     }
 
     /// Gives an extent that has just been placed its key, and records it.

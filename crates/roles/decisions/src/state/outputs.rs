@@ -74,11 +74,19 @@ impl ControllerState {
             return wait(self);
         }
         let Self { cx, nodes, volumes, extents, space, .. } = self;
-        let Some(extent) =
-            space.allocate_output(cx, nodes, volumes, extents, policy, (number, &call, can_wait))
-        else {
-            tracing::debug!(?call, level = ?self.space.level(policy.copies()), "no room for an output");
-            return if can_wait && !worker.is_helper() { not_yet(self, true) } else { wait(self) };
+        let extent = match space.allocate_output(
+            cx,
+            nodes,
+            volumes,
+            extents,
+            policy,
+            (number, &call, can_wait),
+        ) {
+            Ok(extent) => extent,
+            Err(why) => {
+                tracing::debug!(?call, %why, level = ?self.space.level(policy.copies()), "no room for an output");
+                return if can_wait && !worker.is_helper() { not_yet(self, true) } else { wait(self) };
+            }
         };
         self.cell.take_cold_number(&mut self.cx, gate, number);
         self.volumes.end_output_serial(&call);

@@ -12,6 +12,7 @@ use weir_wire::types::VolumeInfo;
 use super::ControllerState;
 use crate::Output;
 use crate::context::SaveTicket;
+use crate::space::Lack;
 
 /// The size that a volume had before a growth that is not saved, and the revision of its record then.
 #[derive(Clone, Copy)]
@@ -217,7 +218,13 @@ impl ControllerState {
         let policy = self.volumes.get(volume)?.record.info.policy;
         self.ticket_for_writes(volume).filter(|&ticket| !self.nodes.is_saved(ticket))?;
         let is_refused = self.nodes.has_fewer_domains_in_service_than(policy.copies())
-            && self.space.gives_up(self.cx.now, &self.extents, policy, Purpose::Trims);
+            && self.space.gives_up(
+                self.cx.now,
+                (&self.nodes, &self.extents),
+                policy,
+                Purpose::Trims,
+                Lack::Recorders,
+            );
         is_refused.then_some(Claimed::Nowhere(Gate::ALWAYS))
     }
 

@@ -6,6 +6,24 @@ use weir_wire::{Warning, warning};
 use crate::state::ControllerState;
 
 impl ControllerState {
+    pub(super) fn stranded_warning(&self) -> Option<Warning> {
+        let stranded = || self.repairs.stranded(&self.space);
+        let (count, domains) = (stranded().count(), self.space.domains());
+        let copies_of = |&id| self.versions.policy_of(&self.volumes, &self.extents, id).copies();
+        Some(match stranded().next().map(copies_of)? {
+            copies if domains < copies.into() => warning!(
+                NoRoomToRebuild,
+                "{count} extents cannot be rebuilt, so no bound holds for them: {copies} copies need as many failure domains, \
+                 and there are {domains}. Bring back a node, or add one."
+            ),
+            _ => warning!(
+                NoRoomToRebuild,
+                "{count} extents have no node with room to be rebuilt on, so no bound holds for them. \
+                 Bring back a node, add one, or delete data."
+            ),
+        })
+    }
+
     pub(super) fn narrowing_warning(&self) -> Option<Warning> {
         let wanted = self.repairs.wide.wanted(&self.extents, &self.space)?;
         let volumes = self.volumes_of(self.repairs.wide.ids());

@@ -5,10 +5,12 @@ use std::fmt;
 
 use weir_core::size::Size;
 use weir_core::{ExtentId, Scheme};
+use weir_placement::Refusal;
 use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
 use weir_wire::{Subject, Warning, WarningCode, warning};
 
 use super::disks::{has_lost_every_slow_disk, warning_of_no_flash};
+use crate::space::Lack;
 use crate::state::ControllerState;
 use crate::versions::MAX_SNAPSHOTS;
 
@@ -151,14 +153,7 @@ impl ControllerState {
         warnings.extend(self.shared_machine_warning());
         warnings.extend(self.misspelled_label_warning());
         warnings.extend(self.narrowing_warning());
-        if repairs.stranded(&self.space).next().is_some() {
-            warnings.push(warning!(
-                NoRoomToRebuild,
-                "{} extents have no node with room to be rebuilt on, so no bound holds for them. \
-                 Bring back a node, add one, or delete data.",
-                repairs.stranded(&self.space).count()
-            ));
-        }
+        warnings.extend(self.stranded_warning());
         let unchecked = self.nodes.iter().filter(|(_, node)| node.is_unchecked() && !node.pieces.is_empty());
         let unchecked = list(unchecked.map(|(_, node)| node.name()));
         if !unchecked.is_empty() {
@@ -241,6 +236,32 @@ impl ControllerState {
         }
     }
 
+    fn warn_of_missing_extents(&self, warnings: &mut Vec<Warning>) {
+        let mut by_reason = BTreeMap::<_, Vec<_>>::new();
+        for copies in self.volumes.copies_in_use() {
+            let lacks_recorders =
+                self.space.domains() > copies.into() && !self.nodes.expects_quorum(self.cx.now);
+            let reason = match self.space.why_given_up(self.cx.now, copies) {
+                None => continue,
+                Some(_) if lacks_recorders => None,
+                Some(Lack::Recorders) => Some("too few nodes are in service".into()),
+                Some(Lack::Place(Refusal::UnderFloor)) => {
+                    Some("the last room is kept for cleaning, which has freed none".into())
+                }
+                Some(Lack::Place(why)) => Some(why.to_string()),
+            };
+            by_reason.entry(reason).or_default().push(copies);
+        }
+        for (reason, copies) in by_reason {
+            warnings.extend(either(copies.into_iter()).map(|copies| match reason {
+                None => warning!(WritesLackWitnesses, "Writes to volumes with {copies} copies are refused, since too few nodes can save a new extent."),
+                Some(why) => warning!(WritesUnplaced, "Writes or trims of volumes with {copies} copies are refused: {why}. \
+                     Bring back a node or its flash, add a node, or delete a volume or a snapshot."
+                ),
+            }));
+        }
+    }
+
     fn warn_of_room(&self, warnings: &mut Vec<Warning>) {
         let (domains, deficit_bytes) = (self.space.domains(), self.space.deficit_bytes());
         let is_at_risk = |copies: u8| {
@@ -251,19 +272,7 @@ impl ControllerState {
                 || self.space.could_narrow_without(&self.volumes, &self.extents, &map.largest_domain());
             domains <= usize::from(copies) + 1 || !goes_on
         };
-        let refused =
-            || self.volumes.copies_in_use().filter(|&copies| self.space.has_given_up(self.cx.now, copies));
-        let lacks_recorders =
-            |&copies: &u8| domains > copies.into() && !self.nodes.expects_quorum(self.cx.now);
-        warnings.extend(either(refused().filter(lacks_recorders)).map(|copies| {
-            warning!(WritesLackWitnesses, "Writes to volumes with {copies} copies are refused, since too few nodes can save a new extent.")
-        }));
-        let unplaced = refused().filter(|copies| !lacks_recorders(copies));
-        warnings.extend(either(unplaced).map(|copies| {
-            warning!(WritesUnplaced, "Writes or trims of volumes with {copies} copies are refused, since too few nodes have had the room and \
-                 the flash to take them. Bring back a node or its flash, add a node, or delete a volume or a snapshot."
-            )
-        }));
+        self.warn_of_missing_extents(warnings);
         // Volumes that are in the same position get one warning, however many copies they have.
         for write_admission in [
             WriteAdmission::Nothing,

@@ -331,7 +331,6 @@ fn writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left
 }
 
 #[test]
-#[should_panic(expected = "the first write was refused")]
 fn a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waited_before_it() {
     for nodes in [3, 5] {
         let (cluster, volume) = cluster_with_spindles(5, 1, 256);
@@ -349,7 +348,6 @@ fn a_first_write_waits_for_the_paths_of_spindles_although_a_checkpoint_has_waite
 }
 
 #[test]
-#[should_panic(expected = "the overwrite was refused")]
 fn an_overwrite_waits_for_as_long_as_the_paths_of_most_spindles_are_away() {
     let (cluster, volume) = cluster_with_spindles(5, 1, 256);
     let (client, path) = (crate::plain_client(&cluster, 0, &volume.name), first_spindle(&cluster, 0));

@@ -110,7 +110,6 @@ fn seven_nodes_keep_their_data_through_four_losses_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "the stripes stay without redundancy")]
 fn stripes_become_copies_if_just_as_many_domains_are_left_as_there_are_copies() {
     let (cluster, volume) = striped(shape(5, 32), policy(3, "2+2"), 1024);
     lose(&cluster, 0..2);
