@@ -307,6 +307,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A deleted volume went on taking writes](bugs/deleted-volume-served-on.md)
 - [A volume that was deleted as its move began came back closed for good](bugs/deleted-while-closing.md)
 - [Deleting one backup destroyed another, after one failed `stat`, one 404 or a list that lagged](bugs/deletion-destroyed-another-backup.md)
+- [The list of snapshots was far off in what a deletion frees](bugs/deletion-frees-other-than-listed.md)
 - [A refused deletion destroyed snapshots, and a purge could stop halfway](bugs/deletion-in-steps.md)
 - [The API confirmed the deletion of a snapshot that stayed (P45, P80)](bugs/deletion-of-a-renamed-snapshot.md)
 - [A client whose handshake was under way got into a demoted volume](bugs/demotion-lets-in-a-late-client.md)
@@ -655,6 +656,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One lost row took all three summaries, and so the volume](bugs/summaries-in-one-row.md)
 - [Nodes at each other's addresses were taken for one another (L2)](bugs/swapped-addresses.md)
 - [Disks that started under another name were erased (L1)](bugs/swapped-disks.md)
+- [Sweeping a very sparse volume freed nothing](bugs/sweeping-a-sparse-volume.md)
+- [A volume that swelled at a deep queue got its neighbour refused](bugs/swelling-at-a-deep-queue.md)
 - [Nodes' loops stood still just after a loss](bugs/table-of-files-stopped-the-loops.md)
 - [One tenant filled the cell within its quota](bugs/tenant-fills-the-cell.md)
 - [A tenant's admin took the whole fast tier with one empty volume](bugs/tenant-takes-the-fast-tier.md)

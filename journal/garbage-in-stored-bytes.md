@@ -58,9 +58,8 @@ Text shrinks to anything between a few bytes and three quarters. The small cache
 
 ## What is left
 
-- What `weir snapshot list` says that a deletion frees is still a share of plain bytes. Nothing is admitted against it. To be right, each heir would have to count its parent's extents, and so each clone its template.
+- What `weir snapshot list` says that a deletion frees [is counted in stored bytes too](bugs/deletion-frees-other-than-listed.md), once the upgrade is finished.
 - Until the upgrade is finished the controller hears of no doubt. New blocks may then be refused a moment before a count would have made room for them.
 - A flush doubles a live summary, and no room is kept for that. Thirty clones with inherited fragments filled a simulated cell in that way, when an early version of this work had their logs pressed.
-- Seed 146 of `--unequal-blocks` took 5,632 of the 5,647 blocks that had been offered before some overwrites. [That bug is open](bugs/offer-shrinks-after-overwrites.md).
 - Garbage in a source that cannot be read just now still counts as certain.
 - A waiting writer keeps the share of the allowance that came with its last extent. See [the stall that showed this](bugs/boosted-share-stalls-a-neighbour.md).
