@@ -10,8 +10,8 @@ One variant with 16 MiB nodes was run in 12 timings with no overwrites, and kept
 **The cause.** No room was lost. A log's calls carry its volume's garbage, and the figure was measured anew only when a flush had ended. So a call just after the commit of an output took back the garbage that the commit had reported, which was the part of the log that was stored twice.
 Such a dip should only make a write wait, since the controller remembers that room was in sight. But it forgot that whenever new blocks were allowed for a moment, and then refused at once.
 
-**The fix.** An owner keeps the figure that it has sent with a commit. And a cell that has just allowed new blocks counts as having had room in sight. We did not try either alone.
+**The fix.** An owner keeps the figure that it has sent with a commit. And the controller remembers that room was in sight for as long as the cell stays near its brim. We did not try either alone.
 
-**The cost.** The first refusal of a cell that has just become full always takes 3 s. It mostly did before.
+**The cost.** A cell that keeps filling up more often takes 3 s over its first refusal.
 
 **The test.** `an_offer_is_kept_just_after_overwrites_of_compressed_data` in `scenarios::space::mixed_data` tries the smaller scene in 40 ways. The seeds of `--unequal-blocks` demand every offer again.

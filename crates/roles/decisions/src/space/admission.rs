@@ -191,7 +191,8 @@ impl SpaceAccounts {
         for level in
             self.levels.iter_mut().filter(|level| level.write_admission == WriteAdmission::Everything)
         {
-            (level.growth_wanted_since, level.growth_was_in_sight) = (None, true);
+            level.growth_wanted_since = None;
+            level.growth_was_in_sight &= level.is_about_to_refuse();
         }
 
         let levels_in_use = || volumes.copies_in_use().map(|copies| self.level(copies));

@@ -100,7 +100,7 @@ pub struct Level {
     pub(super) growth_wanted_since: Option<Instant>,
     /// Since when a volume that is within its reservation has asked for it in vain.
     pub(super) reserved_room_wanted_since: Option<Instant>,
-    /// Whether they were allowed just before then, or `could_grow` has held at some time since. The estimate dips while the
+    /// Whether `could_grow` has held while they were asked for, since the cell last had room to spare. The estimate dips while the
     /// extents that a cleaner is emptying are not yet garbage.
     pub(super) growth_was_in_sight: bool,
 }
