@@ -680,22 +680,28 @@ fn a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew() {
 
 #[test]
 fn trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites() {
-    for (has_runs, is_at_once) in [(false, false), (false, true), (true, false), (true, true)] {
-        let start = if has_runs { Cluster::new } else { Cluster::before_upgrade };
-        let cluster = start(1, shape(&[36; 6], 32));
-        let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
-        let neighbour = fill_with_another_volume(&cluster);
-        cluster.destroy(0);
-        cluster.world.run_for(60 * SECOND);
-
-        let groups = clones.chunks(if is_at_once { clones.len() } else { 1 });
-        let refused: usize = groups.map(|group| trim_all_at_once(&cluster, group)).sum();
-        // With runs they may all find room.
-        assert!(refused > 0 || has_runs, "the cell was not short of room");
-        cluster.world.run_for(60 * SECOND);
-        assert!(!an_overwrite_fails(&cluster, &[(neighbour, 1000)], 1000));
-        cluster.check_headroom();
+    // With runs the trims take less, so it takes a greater loss to leave them short.
+    for (start, least) in [(Cluster::before_upgrade as fn(_, _) -> _, 36), (Cluster::new, 42)] {
+        for is_at_once in [false, true] {
+            let is_short = |mebibytes| refused_trims_after_a_loss(start, mebibytes, is_at_once) > 0;
+            assert!((least..least + 4).any(is_short), "the cell was not short of room");
+        }
     }
+}
+
+fn refused_trims_after_a_loss(start: fn(u64, Shape) -> Cluster, mebibytes: u64, is_at_once: bool) -> usize {
+    let cluster = start(1, shape(&[mebibytes; 6], 32));
+    let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
+    let neighbour = fill_with_another_volume(&cluster);
+    cluster.destroy(0);
+    cluster.world.run_for(60 * SECOND);
+
+    let groups = clones.chunks(if is_at_once { clones.len() } else { 1 });
+    let refused = groups.map(|group| trim_all_at_once(&cluster, group)).sum();
+    cluster.world.run_for(60 * SECOND);
+    assert!(!an_overwrite_fails(&cluster, &[(neighbour, 1000)], 1000));
+    cluster.check_headroom();
+    refused
 }
 
 #[test]
