@@ -624,6 +624,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One silent cell kept the others' volumes from being attached (P52, P80)](bugs/silent-cell-stops-attaching.md)
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
 - [On a slow link no shipment ended](bugs/slow-link-carries-nothing.md)
+- [One slow spindle or late node stopped the freeing of room](bugs/slow-node-holds-up-all-outputs.md)
 - [One tenant's slow NVMe writes stop other guests](bugs/slow-nvme-writes-stop-other-guests.md)
 - [A slow repair threw its work away](bugs/slow-repair-began-again.md)
 - [A scrub of a few dozen MiB had not ended after two minutes (H14)](bugs/slow-scrub.md)

@@ -153,6 +153,15 @@ impl Nodes {
         (avoided, lagging)
     }
 
+    /// Returns the nodes that the output of a flush or a merge should not be on.
+    pub fn to_avoid_for_outputs(&self) -> Vec<NodeId> {
+        let (mut avoided, known) = (self.to_avoid(false).0, self.known.borrow());
+        let slow =
+            Vec::from_iter(known.values().filter(|it| it.holds_up_outputs() && !avoided.contains(&it.id)));
+        avoided.extend(slow.into_iter().map(|it| it.id));
+        avoided
+    }
+
     /// Orders the nodes that have `failed` for one caller together with [those that all avoid](Self::to_avoid). The controller
     /// gives up the last first, so a node that is only slow never has a dead one take its place.
     pub fn worst_first(&self, failed: &[NodeId], mut avoided: Vec<NodeId>) -> Vec<NodeId> {

@@ -142,7 +142,7 @@ impl Extents {
     /// Asks for an output of a flush or a merge, which enters the table only with its commit.
     pub async fn open_output(&self, mut call: OpenOutput) -> Result<Result<Extent, NoOutput>, IoError> {
         let (cell, seen) = (&self.ownership.cell, self.ownership.cell.seen());
-        call.avoid = cell.nodes.worst_first(&call.avoid, cell.nodes.to_avoid(false).0);
+        call.avoid = cell.nodes.worst_first(&call.avoid, cell.nodes.to_avoid_for_outputs());
         let (space, extent) = match self.ownership.change(&call).await? {
             Opened::Extent { extent, space, metadata_version, .. } => {
                 cell.observe_version(metadata_version, seen);

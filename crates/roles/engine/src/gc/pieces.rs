@@ -110,9 +110,10 @@ impl Pieces {
             let put =
                 Put { piece: *piece, capacity_slots, at, last, class: Class::Background, heat, is_urgent };
             let (node, answer) = (node.clone(), node.send_slots(self.lane, &put, unit));
+            let (host, sent_at) = (node.host().clone(), node.host().now());
             async move {
                 match node.unless_stopped(answer).await {
-                    Some(Ok((Ok(()), _))) => return Ok(()),
+                    Some(Ok((Ok(()), _))) => return Ok((node, host.now() - sent_at)),
                     Some(Err(_)) => node.lost_contact(),
                     _ => {}
                 }
@@ -120,6 +121,6 @@ impl Pieces {
             }
         };
         let answers = Vec::from_iter(self.pieces.iter().zip(part.units.into_iter().zip(part.heats)).map(put));
-        async { try_join_all(answers).await.map(drop) }
+        async { try_join_all(answers).await.map(Node::note_part) }
     }
 }

@@ -5,6 +5,7 @@ mod absence;
 mod draining;
 mod invalidations;
 mod lag;
+mod outputs;
 mod probing;
 pub(super) mod punctuality;
 pub(super) mod verdict;
@@ -87,6 +88,7 @@ pub struct Node {
     up_since: Cell<Instant>,
     appended_at: Cell<Instant>,
     above_watermark_until: Cell<Instant>,
+    holds_up_outputs_until: Cell<Instant>,
     unanswered_slots: Cell<u32>,
     yardstick: Rc<Yardstick>,
     dead_ranges: RefCell<Vec<DeadRange>>,
@@ -125,6 +127,7 @@ impl Node {
             probes: Probes::default(),
             draining: Default::default(),
             appended_at: Cell::default(),
+            holds_up_outputs_until: Cell::default(),
             above_watermark_until: Cell::default(),
             unanswered_slots: Cell::new(0),
             absence: Absence::default(),

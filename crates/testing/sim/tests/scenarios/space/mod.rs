@@ -16,6 +16,7 @@ mod reservations;
 mod returned_nodes;
 mod runs;
 mod shared_fragments;
+mod slow_nodes;
 mod small_replacements;
 mod swelling;
 mod unfinished_restores;
