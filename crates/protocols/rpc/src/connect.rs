@@ -1,29 +1,36 @@
 //! Makes a connection to a server: directly if possible, and otherwise through a [relay].
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use weir_host::net::Stream;
 use weir_host::{Host, Instant};
 
 use super::frame::{FrameError, Head, Kind, LARGE_PING};
 use super::relay::{self, Destination};
+use super::searches::Searches;
 use super::{Addressee, LinkError, Role};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server that is flooded with handshakes takes them in turn.
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Every gateway of a cluster may call at once. One that gave up would waste its place, and its calls have limits of their own.
+const HANDSHAKE_WITH_CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A direct connection is tried alone for this long. After it has failed, the relays are given the same time.
 const HEAD_START: Duration = Duration::from_millis(200);
 /// Callers try a server that is down again and again, and each attempt through a relay costs it a handshake.
 const REFUSAL_BELIEVED_FOR: Duration = Duration::from_secs(2);
+/// A sound server answers an attempt within milliseconds, so this lets a relay serve thousands of callers a second.
+const ONWARD_ATTEMPTS_AT_ONCE: usize = 8;
 
 /// The servers that a link may go through when its own path is dead.
 #[derive(Clone)]
@@ -60,6 +67,7 @@ pub(super) struct Connector {
     pub refusal_believed_until: Rc<Cell<Instant>>,
     /// Nothing has come back on the last connection, so the next carries no call before a pong.
     pub is_unanswered: Rc<Cell<bool>>,
+    pub searches: Rc<Searches>,
 }
 
 impl Connector {
@@ -154,16 +162,19 @@ impl Connector {
 
     async fn through_any_relay(&self, server: Role, except: Option<&str>) -> Option<Path> {
         let relays = self.relays.as_ref()?;
-        let is_usable = |relay: &String| **relay != *self.address && Some(relay.as_str()) != except;
-        let usable = (relays.addresses)().into_iter().filter(is_usable);
-        let mut attempts: FuturesUnordered<_> = usable
-            .map(async |relay| self.vouched_for(self.through(relay, relays.role, server).await?).await)
-            .collect();
-        loop {
-            if let Ok(path) = attempts.next().await? {
-                return Some(path);
+        let search = async {
+            let is_usable = |relay: &String| **relay != *self.address && Some(relay.as_str()) != except;
+            let usable = (relays.addresses)().into_iter().filter(is_usable);
+            let mut attempts: FuturesUnordered<_> = usable
+                .map(async |relay| self.vouched_for(self.through(relay, relays.role, server).await?).await)
+                .collect();
+            loop {
+                if let Ok(path) = attempts.next().await? {
+                    return Some(path);
+                }
             }
-        }
+        };
+        self.searches.run(&self.host, search).await
     }
 
     async fn through(&self, relay: String, relay_role: Role, server: Role) -> Result<Path, LinkError> {
@@ -187,7 +198,9 @@ async fn tls_handshake(
     server: Role,
 ) -> Result<Rc<dyn Stream>, LinkError> {
     let Some(tls) = host.tls() else { return Ok(stream) };
-    let secured = host.timeout(HANDSHAKE_TIMEOUT, tls.call(stream, server)).await;
+    let limit =
+        if server == Role::Controller { HANDSHAKE_WITH_CONTROLLER_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+    let secured = host.timeout(limit, tls.call(stream, server)).await;
     match secured.map_err(|_| LinkError::NoHandshake)? {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(FrameError::Io(error).into()),
         secured => secured.map_err(unreachable),
@@ -198,11 +211,36 @@ fn unreachable(error: impl ToString) -> LinkError {
     LinkError::Unreachable(error.to_string().into())
 }
 
-/// Makes the relay's connection to the far end. The error does not say what else may be listening there.
-pub(super) async fn connect_onward(host: &Host, to: Destination) -> Result<Rc<dyn Stream>, FrameError> {
-    let onward = async {
-        let stream = directly(host, &to.address, to.role.parse().ok()?).await.ok()?;
-        relay::ask(&stream, Head::bare(Kind::Relayed), &(), Bytes::new()).await.ok().map(|()| stream)
-    };
-    host.timeout(HANDSHAKE_TIMEOUT, onward).await.ok().flatten().ok_or(FrameError::CannotRelay)
+/// A relay's attempts to reach far ends. All callers of a slow server look for another path at once, and each attempt costs
+/// that server a handshake. So those for one address take turns.
+#[derive(Default)]
+pub(super) struct Onward(RefCell<BTreeMap<String, Weak<Semaphore>>>);
+
+impl Onward {
+    /// Connects to the far end, if that is still wanted once it has its turn. The error does not say what else may be
+    /// listening there.
+    pub async fn connect(
+        &self,
+        host: &Host,
+        to: Destination,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Rc<dyn Stream>, FrameError> {
+        let turns = self.turns_for(&to.address);
+        let turn = host.timeout(CONNECT_TIMEOUT, turns.acquire()).await;
+        let _turn = turn.ok().filter(|_| is_wanted()).ok_or(FrameError::CannotRelay)?;
+        let onward = async {
+            let stream = directly(host, &to.address, to.role.parse().ok()?).await.ok()?;
+            relay::ask(&stream, Head::bare(Kind::Relayed), &(), Bytes::new()).await.ok().map(|()| stream)
+        };
+        host.timeout(HANDSHAKE_TIMEOUT, onward).await.ok().flatten().ok_or(FrameError::CannotRelay)
+    }
+
+    fn turns_for(&self, address: &str) -> Rc<Semaphore> {
+        let mut all = self.0.borrow_mut();
+        all.retain(|_, turns| turns.strong_count() > 0);
+        let held = all.get(address).and_then(Weak::upgrade);
+        let turns = held.unwrap_or_else(|| Rc::new(Semaphore::new(ONWARD_ATTEMPTS_AT_ONCE)));
+        all.insert(address.into(), Rc::downgrade(&turns));
+        turns
+    }
 }

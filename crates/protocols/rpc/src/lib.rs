@@ -16,6 +16,7 @@ mod link;
 mod link_error;
 mod principal;
 mod relay;
+mod searches;
 mod server;
 mod unsent;
 

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
 use weir_core::StoreId;
-use weir_host::{Host, Inbox, Instant, Outbox, Signal, Task};
+use weir_host::{Backoff, Host, Inbox, Instant, Outbox, Signal, Task};
 
 use super::connect::{Connector, Path, Relays};
 use super::frame::{self, Frame, FrameError, Head, Kind, LARGE_PING, Parsed};
@@ -36,9 +36,8 @@ const PROBE_AFTER: Duration = Duration::from_millis(150);
 const LAST_CHANCE: Duration = Duration::from_millis(50);
 /// A link that has not been used for this long since it found a relay tries the direct path again, which may only have been slow.
 const REROUTED_FOR: Duration = Duration::from_secs(5);
-const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 /// How often a relayed link that is in use tries the direct path.
-const RETRY_DIRECT_AFTER: Duration = Duration::from_secs(1);
+const RETRY_DIRECT: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(4) };
 /// The first bytes of the alert with which a TLS server answers anything that is not TLS.
 const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 /// Calls to a peer that does not read fail, rather than pile up.
@@ -94,6 +93,7 @@ impl Link {
             runs_behind: false,
             refusal_believed_until: Rc::default(),
             is_unanswered: Rc::default(),
+            searches: Rc::default(),
         };
         Self { connector, current: RefCell::new(None) }
     }
@@ -101,7 +101,10 @@ impl Link {
     /// Returns a link to the same server, which has a connection of its own.
     pub fn another(&self) -> Self {
         let is_unanswered = Rc::new(Cell::new(self.connector.is_unanswered.get()));
-        Self { connector: Connector { is_unanswered, ..self.connector.clone() }, current: RefCell::new(None) }
+        Self {
+            connector: Connector { is_unanswered, searches: Rc::default(), ..self.connector.clone() },
+            current: RefCell::new(None),
+        }
     }
 
     pub fn with_relays(mut self, relays: Relays) -> Self {
@@ -423,8 +426,7 @@ impl Connection {
                 continue;
             }
             self.ping(Bytes::new());
-            let mut pause = PROBE_AFTER;
-            while is_silent_after(pause).await {
+            while is_silent_after(PROBE_AFTER).await {
                 let heard = async { while is_silent_after(PROBE_AFTER).await {} };
                 if let Either::Left((Some(path), _)) =
                     select(pin!(connector.find_other_path(server, relay)), pin!(heard)).await
@@ -434,15 +436,14 @@ impl Connection {
                     self.rerouted_at.set(Some(host.now()));
                     return LinkError::Rerouted;
                 }
-                pause = BETWEEN_SEARCHES;
             }
         }
     }
 
     async fn seek_direct_path(&self, connector: &Connector, server: Role) {
-        while self.better_path.borrow().is_none() {
+        for tries in (0..).take_while(|_| self.better_path.borrow().is_none()) {
             let last_call = self.last_call.get();
-            connector.host.sleep(RETRY_DIRECT_AFTER).await;
+            connector.host.sleep(RETRY_DIRECT.after(tries)).await;
             self.sent.until(|| self.last_call.get() != last_call).await;
             if let Some(path) = connector.find_direct_path(server).await {
                 tracing::info!(server = &*connector.address, "the direct path works again");

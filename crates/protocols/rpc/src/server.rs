@@ -96,6 +96,12 @@ struct ServerConnection {
     presence: Presence,
 }
 
+impl ServerConnection {
+    fn caller_has_hung_up(&self) -> bool {
+        self.stream.as_ref().and_then(Weak::upgrade).is_none_or(|stream| stream.peer_has_closed())
+    }
+}
+
 /// Tells any thread whether a caller's connection has ended.
 #[derive(Clone, Default)]
 pub struct Presence(Arc<AtomicBool>);
@@ -211,12 +217,7 @@ impl<C: Call> Responder<C> {
     /// Unlike `caller_is_gone`, this also sees a hang-up that has arrived behind calls which have yet to be read. It
     /// costs a system call.
     pub fn caller_has_hung_up(&self) -> bool {
-        self.0
-            .connection
-            .stream
-            .as_ref()
-            .and_then(Weak::upgrade)
-            .is_none_or(|stream| stream.peer_has_closed())
+        self.0.connection.caller_has_hung_up()
     }
 
     pub fn caller(&self) -> Option<&Identity> {
@@ -267,9 +268,12 @@ pub async fn serve_as<S: Service>(
         handle,
         handshakes,
         quota,
+        onward: connect::Onward::default(),
     });
     loop {
         match listener.accept().await {
+            // A server that has been slow finds many of these, and would stay slow if it greeted each.
+            Ok(stream) if stream.peer_has_closed() => {}
             Ok(stream) => host.spawn(server.clone().serve_connection(stream)),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -288,6 +292,7 @@ struct Server<F> {
     handle: F,
     handshakes: HandshakeLimiter,
     quota: Rc<ConnectionQuota<Account, LargeFrames>>,
+    onward: connect::Onward,
 }
 
 /// Whom a connection is counted against.
@@ -437,7 +442,9 @@ impl<F> Server<F> {
             let may_be_tunnel = !has_called && !connection.is_relayed && inbox.buffer.is_empty();
             match head.kind {
                 Kind::Relay if may_be_tunnel => {
-                    let onward = Box::pin(connect::connect_onward(&self.host, frame::decode(&message)?));
+                    let is_wanted = || !connection.caller_has_hung_up();
+                    let onward =
+                        Box::pin(self.onward.connect(&self.host, frame::decode(&message)?, is_wanted));
                     return Ok(Tunnel::To(onward.await?, permit));
                 }
                 Kind::Relayed if may_be_tunnel && is_relay => return Ok(Tunnel::FromRelay),

@@ -1,6 +1,8 @@
 //! A gateway whose link to a node is dead, and another node that relays, and then the many links between two gateways. All
 //! have credentials.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -138,6 +140,56 @@ fn a_server_that_was_only_paused_loses_no_call() {
         rig.server.resume();
         assert!(rig.world.block_on(call).is_ok() && !link.is_relayed());
     }
+}
+
+#[test]
+fn the_callers_of_a_slow_server_cost_it_few_connections_through_a_relay() {
+    let rig = Rig::new();
+    let host = rig.host(&rig.world.start("client"), Role::Gateway);
+    let relays = || Relays::new(Role::Node, || vec!["relay:1".into()]);
+    let links = Vec::from_iter((0..40).map(|_| Link::new(&host, "server:1").with_relays(relays())));
+    links.iter().for_each(|link| assert!(rig.ask(link).is_ok()));
+    rig.server.pause();
+    let before = rig.world.connections_made_to("server");
+    let calls = join_all(links.iter().map(|link| link.call(&WhoAmI)));
+    rig.world.run_for(4 * SECOND);
+    let attempts = rig.world.connections_made_to("server") - before;
+    assert!((1..=16).contains(&attempts), "{attempts} attempts");
+    rig.server.resume();
+    assert!(rig.world.block_on(calls).iter().all(Result::is_ok));
+}
+
+#[test]
+fn many_callers_whose_links_die_together_all_go_through_one_relay() {
+    let rig = Rig::new();
+    let host = rig.host(&rig.world.start("client"), Role::Gateway);
+    let relays = || Relays::new(Role::Node, || vec!["relay:1".into()]);
+    let links = Vec::from_iter((0..90).map(|_| Link::new(&host, "server:1").with_relays(relays())));
+    rig.world.partition("client", "server");
+    let calls = join_all(links.iter().map(|link| link.call(&WhoAmI)));
+    let answers = rig.world.try_block_on(SECOND, calls).expect("the calls end");
+    assert!(answers.into_iter().all(|answer| answer.is_ok_and(|(_, is_relayed)| is_relayed)));
+}
+
+#[test]
+fn a_server_that_has_been_slow_does_no_work_for_callers_that_have_come_and_gone_meanwhile() {
+    let (world, served) = (World::new(1), Rc::new(Cell::new(0)));
+    let (server, client, counted) = (world.start("server"), world.start("client").host(), served.clone());
+    let listener = server.host().listen("server:1").unwrap();
+    server.spawn(serve(server.host(), listener, move |Mirror::WhoAmI(_, to), _| {
+        counted.update(|count| count + 1);
+        to.reply(Default::default());
+    }));
+    server.pause();
+    let mut links = Vec::from_iter((0..20).map(|_| Link::new(&client, "server:1")));
+    let mut calls = Vec::from_iter(links.iter().map(|link| link.call(&WhoAmI)));
+    world.run_for(SECOND);
+    links.truncate(1);
+    world.run_for(SECOND);
+    server.resume();
+    assert!(world.block_on(calls.swap_remove(0)).is_ok());
+    world.run_for(SECOND);
+    assert_eq!(served.get(), 1);
 }
 
 #[test]

@@ -205,6 +205,11 @@ impl World {
         self.net.callees_of(&self.full(name)).len()
     }
 
+    /// Returns how many connections have ever been made to this machine.
+    pub fn connections_made_to(&self, name: &str) -> usize {
+        self.net.arrivals.borrow().get(&self.full(name)).copied().unwrap_or_default()
+    }
+
     /// Resets every connection of a machine, losing some of what was on its way.
     pub fn reset_connections(&self, name: &str) {
         self.net.reset_connections(&self.full(name));

@@ -6,21 +6,22 @@
 //!
 //! The controllers relay for one another, so one dead link to the active one does not cut a caller off.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{Either, LocalBoxFuture, select};
+use futures::future::{Either, LocalBoxFuture, join, select};
 use futures::stream::{self, FuturesUnordered};
 use tokio::sync::Semaphore;
 use weir_core::StoreId;
 use weir_host::{Host, Instant, Outage, TimedOut};
 use weir_rpc::{AnyPending, Call, Link, LinkError, Pending, Relays, Role};
 
+use super::rounds::{PAUSE_BETWEEN_ROUNDS, Rounds};
 use super::{Question, ReplyTo};
 use crate::types::{NotActive, Outcome};
 use crate::{AdminError, ErrorCode};
@@ -32,9 +33,10 @@ const ATTEMPT_AT_CHANGE: Duration = Duration::from_secs(4);
 /// An answer that took longer has waited for something else, such as a slow store, and so will the next.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const ASK_OTHERS_EVERY: Duration = Duration::from_millis(200);
-const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 /// A silent controller is skipped for long enough for a failover. After that it may be back on a new connection.
 const SKIPPED_FOR: Duration = Duration::from_secs(2);
+/// A controller that has just missed a call is dead or busy, and so is not asked to relay. This outlasts a round of calls.
+const NO_RELAY_FOR: Duration = Duration::from_secs(10);
 /// Only an operator can end a mismatch of versions, so it is logged only this often, and retried slowly.
 const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_MISMATCH: Duration = Duration::from_secs(1);
@@ -64,6 +66,7 @@ pub struct Controllers {
     preferred: Cell<usize>,
     quiet_until: Cell<Instant>,
     outage: Outage,
+    rounds: Rounds,
     /// A controller that lacks a call closes the connection, so recent calls have connections of their own.
     for_recent_calls: RefCell<Option<Rc<Controllers>>>,
     /// The key is the calls' method.
@@ -97,7 +100,11 @@ impl Controller {
     }
 
     fn is_skipped(&self, now: Instant) -> bool {
-        self.last_miss.get().is_some_and(|miss| now - miss.at < SKIPPED_FOR) && !self.is_slow()
+        self.has_missed_within(SKIPPED_FOR, now) && !self.is_slow()
+    }
+
+    fn has_missed_within(&self, time: Duration, now: Instant) -> bool {
+        self.last_miss.get().is_some_and(|miss| now - miss.at < time)
     }
 
     async fn wait_for<F: Future + Unpin>(
@@ -126,13 +133,14 @@ impl Controllers {
     }
 
     fn of(host: &Host, all: Rc<[Controller]>) -> Self {
-        let (preferred, quiet_until, outage, for_recent_calls, turns) = Default::default();
+        let (preferred, quiet_until, outage, rounds, for_recent_calls, turns) = Default::default();
         Self {
             host: host.clone(),
             controllers: all.into(),
             preferred,
             quiet_until,
             outage,
+            rounds,
             for_recent_calls,
             turns,
         }
@@ -146,6 +154,7 @@ impl Controllers {
     fn note_success(&self, all: &[Controller]) {
         all.iter().for_each(|controller| drop(controller.last_error.take()));
         self.outage.note_success(self.host.now());
+        self.rounds.note_answer();
     }
 
     fn note_failure(&self, all: &[Controller], asked: usize, why: &str) {
@@ -172,13 +181,20 @@ impl Controllers {
 
     fn link_to(host: &Host, addresses: &[String]) -> Rc<[Controller]> {
         assert!(!addresses.is_empty(), "a cell has a controller");
-        let all = addresses.to_vec();
-        let relays = Relays::new(Role::Controller, move || all.clone());
+        let (all, clock) = (Rc::<OnceCell<Weak<[Controller]>>>::default(), host.clone());
+        let others = all.clone();
+        let relays = Relays::new(Role::Controller, move || {
+            let all = others.get().and_then(Weak::upgrade).unwrap_or_default();
+            let answering = all.iter().filter(|it| !it.has_missed_within(NO_RELAY_FOR, clock.now()));
+            answering.map(|it| it.link.address().into()).collect()
+        });
         let controller = |address: &String| {
             let link = Link::new(host, address);
             Controller::new(if addresses.len() > 1 { link.with_relays(relays.clone()) } else { link })
         };
-        addresses.iter().map(controller).collect()
+        let controllers = addresses.iter().map(controller).collect();
+        all.get_or_init(|| Rc::downgrade(&controllers));
+        controllers
     }
 
     /// From now on, a controller of any other store answers as one that is not active.
@@ -208,10 +224,13 @@ impl Controllers {
 
     fn ask_until_answered<'a>(&'a self, question: Question<'a>, limit: Duration) -> LocalBoxFuture<'a, ()> {
         Box::pin(async move {
+            let began = self.host.now();
             while let Err(unreachable) = self.ask_each(question, limit).await {
-                self.host
-                    .sleep(if unreachable.is_mismatch { PAUSE_AFTER_MISMATCH } else { PAUSE_BETWEEN_ROUNDS })
-                    .await;
+                if unreachable.is_mismatch {
+                    self.host.sleep(PAUSE_AFTER_MISMATCH).await;
+                } else {
+                    self.rounds.wait_for_turn(&self.host, began).await;
+                }
             }
         })
     }
@@ -225,6 +244,7 @@ impl Controllers {
 
     fn ask_if_known<'a>(&'a self, question: Question<'a>) -> LocalBoxFuture<'a, ()> {
         Box::pin(async move {
+            let began = self.host.now();
             loop {
                 let copy = || self.all().iter().map(|it| Controller::new(it.link.another())).collect();
                 let apart = self
@@ -243,7 +263,7 @@ impl Controllers {
                 if is_lacked {
                     return;
                 }
-                self.host.sleep(PAUSE_BETWEEN_ROUNDS).await;
+                self.rounds.wait_for_turn(&self.host, began).await;
             }
         })
     }
@@ -397,12 +417,13 @@ impl Controllers {
         question: Question<'_>,
         limit: Duration,
     ) {
+        let began = self.host.now();
         self.host.sleep(limit + PAUSE_BETWEEN_ROUNDS).await;
         let keep_asking = async |nth: usize| loop {
             if let Ok(Ok(())) = question.take(all[nth].link.call_any(question.call, Bytes::new()).await) {
                 return self.preferred.set(nth);
             }
-            self.host.sleep(ASK_OTHERS_EVERY).await;
+            join(self.host.sleep(ASK_OTHERS_EVERY), self.rounds.wait_for_turn(&self.host, began)).await;
         };
         let others: FuturesUnordered<_> =
             (0..all.len()).filter(|&nth| nth != slow).map(keep_asking).collect();

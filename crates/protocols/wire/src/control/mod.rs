@@ -12,6 +12,7 @@ mod nodes;
 mod question;
 pub mod refit;
 pub mod rejoin;
+mod rounds;
 pub mod runs;
 mod sessions;
 pub mod spares;

@@ -52,6 +52,8 @@ pub struct Net {
     /// Deliveries to try again when a partition heals or a machine starts.
     held_up: RefCell<Vec<HeldTraffic>>,
     connections: RefCell<Vec<Weak<Connection>>>,
+    /// How many connections have ever been made to each machine.
+    pub arrivals: RefCell<BTreeMap<String, usize>>,
 }
 
 /// One queue for all that a machine sends and receives.
@@ -99,6 +101,7 @@ impl Net {
             bottlenecks: RefCell::default(),
             held_up: RefCell::default(),
             connections: RefCell::default(),
+            arrivals: RefCell::default(),
         }
     }
 
@@ -122,6 +125,7 @@ impl Net {
         self.travel(&caller.name, &callee).await;
         self.travel(&callee, &caller.name).await;
         let (owner, backlog) = self.listening_at(&address).ok_or(io::ErrorKind::ConnectionRefused)?;
+        *self.arrivals.borrow_mut().entry(owner.name.to_string()).or_default() += 1;
         let connection = Connection::new(self.clone(), caller, owner);
         let mut connections = self.connections.borrow_mut();
         if connections.len() == connections.capacity() {

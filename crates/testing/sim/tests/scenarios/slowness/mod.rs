@@ -10,3 +10,4 @@ mod rebuilds;
 mod reports;
 mod slow_parts;
 mod stalls;
+mod storms;
