@@ -7,7 +7,8 @@
 //! A leader that is starved of processor time is never silent for long, but stalls again and again. That too takes
 //! both signs: pings alone may be late for the network, and the heartbeat alone for the store.
 //!
-//! A leader that runs well may still be cut off from those it serves. The standby's [`Fitness`] tells.
+//! A leader that runs well may still be cut off from those it serves. The standby's [`Fitness`] tells, unless the
+//! leader answers late: it then hears its nodes late too, and so would whoever took over its work.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub struct FailureDetector {
     watched_still_for: Duration,
     silent_for: Duration,
     fitter_for: Duration,
+    /// The leader has answered a ping late, and counts as busy until then.
+    busy_until: Instant,
     late_heartbeats: Stalls,
     late_pings: Stalls,
     /// A leader that runs, but that nobody seems to reach, is given this long.
@@ -108,6 +111,7 @@ impl FailureDetector {
             watched_still_for: Duration::ZERO,
             silent_for: Duration::ZERO,
             fitter_for: Duration::ZERO,
+            busy_until: now,
             late_heartbeats: Stalls::default(),
             late_pings: Stalls::default(),
             unreached_timeout: LOADING * (1 << lone_terms.min(MAX_DOUBLINGS)),
@@ -138,6 +142,9 @@ impl FailureDetector {
         let idle_for = self.served.observe(head.served, passed);
         self.silent_for += passed;
         if ping_result == Some(PingResult::Active) {
+            if self.silent_for >= STALL {
+                self.busy_until = now + STALLS_REMEMBERED;
+            }
             (self.was_active, self.silent_for) = (true, Duration::ZERO);
         }
         self.late_heartbeats.observe(now, still_for);
@@ -148,7 +155,8 @@ impl FailureDetector {
             // This controller would do no better.
             (self.late_heartbeats, self.late_pings) = Default::default();
         }
-        self.fitter_for = if fitness == Fitness::Better { self.fitter_for + passed } else { Duration::ZERO };
+        let is_fitter = fitness == Fitness::Better && now >= self.busy_until;
+        self.fitter_for = if is_fitter { self.fitter_for + passed } else { Duration::ZERO };
         if self.fitter_for >= FITTER_FOR {
             return Some("this controller would serve better than the leader");
         }

@@ -30,6 +30,9 @@ const OBSERVATION_LASTS: Duration = Duration::from_secs(3);
 /// A leader may be slow because of its work rather than its machine, and then its successor will be slow too. So a
 /// controller that has led waits this long before it replaces another for slowness.
 const MIN_TERM_IF_SLOW: Duration = Duration::from_secs(300);
+/// A busy leader hears fewer nodes in time than an idle standby does. So one that has led also waits this long before it takes
+/// itself for fitter. Otherwise all would take turns, and none would ever work off the backlog.
+const MIN_TERM_IF_LESS_FIT: Duration = Duration::from_secs(30);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
 /// One controller's part in the election among those that share a store.
@@ -39,7 +42,7 @@ pub struct Replica {
     /// How many terms this controller has led since it last heard from another leader.
     lone_terms: Cell<u32>,
     has_led: Cell<bool>,
-    rests_until: Cell<Instant>,
+    led_until: Cell<Option<Instant>>,
     last_error: RefCell<Option<ReadError>>,
     /// The leader's address when the head was last read, and the time of that read.
     sighting: RefCell<Option<(String, Instant)>>,
@@ -63,8 +66,8 @@ impl Replica {
     /// `own_address` is where the other controllers ping this one. No two may give the same.
     pub fn new(host: &Host, store: Rc<dyn Store>, own_address: impl Into<String>) -> Self {
         let store = RetryingStore::new(host, store);
-        let (lone_terms, has_led, rests_until, last_error, sighting) = Default::default();
-        Self { store, address: own_address.into(), lone_terms, has_led, rests_until, last_error, sighting }
+        let (lone_terms, has_led, led_until, last_error, sighting) = Default::default();
+        Self { store, address: own_address.into(), lone_terms, has_led, led_until, last_error, sighting }
     }
 
     /// Resets `follower` and keeps it up to date until this controller leads, however long that takes. It
@@ -82,8 +85,7 @@ impl Replica {
         check: impl Fn(&F) -> Result<(), E>,
     ) -> Result<Leadership, E> {
         let (mut reader, mut watch) = (Reader::new(&self.store), None);
-        let rests_for = if self.has_led.replace(true) { MIN_TERM_IF_SLOW } else { Duration::ZERO };
-        self.rests_until.set(self.store.host.now() + rests_for);
+        self.led_until.set(self.has_led.replace(true).then(|| self.store.host.now()));
         loop {
             let caught_up = async {
                 // A process without a name is stopped when it takes over, which spares it a read in every poll.
@@ -192,9 +194,11 @@ impl Replica {
         if ping_result == Some(PingResult::Active) {
             self.lone_terms.set(0);
         }
+        let has_rested = |time| self.led_until.get().is_none_or(|at| host.now() - at >= time);
+        let is_hasty = fitness == Fitness::Better && !has_rested(MIN_TERM_IF_LESS_FIT);
+        let fitness = if is_hasty { Fitness::Equal } else { fitness };
         let failure = watch.failure_detector.observe(host.now(), head, ping_result, fitness);
-        let may_do_better = host.now() >= self.rests_until.get();
-        failure.or((may_do_better && watch.failure_detector.finds_leader_slow())
+        failure.or((has_rested(MIN_TERM_IF_SLOW) && watch.failure_detector.finds_leader_slow())
             .then_some("the leader keeps stalling"))
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_host::{Host, Signal};
-use weir_metastore::{Follower, Leadership, MemoryStore, Records, Replica, backup};
+use weir_metastore::{Fitness, Follower, Leadership, MemoryStore, Records, Replica, backup};
 use weir_rpc::serve;
 use weir_wire::control::ControlCall;
 use weir_wire::types::NotActive;
@@ -31,6 +31,7 @@ pub struct ControllerState {
     pub resets: RefCell<u32>,
     /// How long it stays inactive after it has won.
     pub loading: RefCell<Duration>,
+    pub finds_itself_fitter: RefCell<bool>,
     pub leadership: RefCell<Option<Leadership>>,
     pub activated: Signal,
 }
@@ -43,6 +44,10 @@ impl Follower for &ControllerState {
 
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
         self.records.borrow_mut().apply(key, value);
+    }
+
+    fn fitness(&self, _term: weir_core::Term) -> Fitness {
+        if *self.finds_itself_fitter.borrow() { Fitness::Better } else { Fitness::Equal }
     }
 }
 

@@ -18,6 +18,31 @@ fn an_idle_leader_is_left_alone_and_adds_nothing_to_the_log() {
 }
 
 #[test]
+fn standbys_that_always_find_themselves_fitter_than_a_busy_leader_leave_it_time_to_catch_up() {
+    let cell = Cell::new(1, 3);
+    cell.controllers.iter().for_each(|it| *it.state.finds_itself_fitter.borrow_mut() = true);
+    cell.world.run_for(25 * SECOND);
+    assert_eq!(cell.leader_and_term().map(|(_, term)| term), Some(3));
+    cell.world.run_for(10 * SECOND);
+    assert!(cell.leader_and_term().is_some_and(|(_, term)| term > 3));
+}
+
+#[test]
+fn a_leader_that_answers_late_now_and_then_is_not_replaced_for_hearing_fewer_nodes() {
+    let cell = Cell::new(1, 3);
+    for _ in 0..10 {
+        cell.controllers[0].process.pause();
+        cell.world.run_for(SECOND * 6 / 10);
+        cell.controllers[0].process.resume();
+        cell.controllers.iter().for_each(|it| *it.state.finds_itself_fitter.borrow_mut() = true);
+        cell.world.run_for(3 * SECOND);
+    }
+    assert_eq!(cell.leader_and_term(), Some((0, 1)));
+    cell.world.run_for(6 * SECOND);
+    assert!(cell.leader_and_term().is_some_and(|(leader, term)| (leader, term) != (0, 1)));
+}
+
+#[test]
 fn a_warm_standby_succeeds_a_crashed_leader_at_once() {
     let cell = Cell::new(2, 3);
     cell.commit("key", "value");

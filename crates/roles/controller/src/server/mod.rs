@@ -198,12 +198,13 @@ impl Follower for Standby<'_> {
     }
 
     fn fitness(&self, term: Term) -> Fitness {
-        let own = self.dispatcher.callers.borrow_mut().reach(self.dispatcher.host.now());
         let StandbyState { records, space_map, .. } = &self.standby_state;
         match records.reach.filter(|&(recorded_in, _)| recorded_in == term) {
             // Its term records the level, so this happens once.
             _ if failure_domain::would_raise(self.config, records, space_map.widest()) => Fitness::Better,
-            Some((_, leaders)) => reach::fitness(own.direct, leaders),
+            Some((_, leaders)) => {
+                self.dispatcher.callers.borrow_mut().compare_with(leaders, self.dispatcher.host.now())
+            }
             None => Fitness::Equal,
         }
     }

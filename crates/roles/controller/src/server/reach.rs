@@ -20,6 +20,8 @@ const HEARD_FOR: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 pub struct Callers {
     direct: BTreeMap<String, Instant>,
     relayed: BTreeMap<String, Instant>,
+    /// How many nodes reached the leader directly at the last comparison.
+    leaders_direct: u32,
 }
 
 impl Callers {
@@ -30,6 +32,15 @@ impl Callers {
     /// A node that sends heartbeats and no hellos counts as relayed. It is, or else its link loses large packets.
     pub fn note_heartbeat(&mut self, node: &str, now: Instant) {
         note(&mut self.relayed, node, now);
+    }
+
+    /// Compares this standby with the leader. One whose count has just risen is busy or starting, and not cut off.
+    pub fn compare_with(&mut self, leader: Reach, now: Instant) -> Fitness {
+        let has_risen = std::mem::replace(&mut self.leaders_direct, leader.direct) < leader.direct;
+        match fitness(self.reach(now).direct, leader) {
+            Fitness::Better if has_risen => Fitness::Equal,
+            fitness => fitness,
+        }
     }
 
     pub fn reach(&mut self, now: Instant) -> Reach {
@@ -49,7 +60,7 @@ fn note(heard: &mut BTreeMap<String, Instant>, node: &str, now: Instant) {
 }
 
 /// Compares a standby that `direct` nodes reach with the leader. A few relayed nodes are not worth a failover.
-pub fn fitness(direct: u32, leader: Reach) -> Fitness {
+fn fitness(direct: u32, leader: Reach) -> Fitness {
     let (direct, leader_direct) = (u64::from(direct), u64::from(leader.direct));
     let leader_total = leader_direct + u64::from(leader.relayed);
     // A node on the machine of a leader with a wrong MTU greets no standby, and must not keep that leader in office.
@@ -78,6 +89,14 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_standby_is_not_fitter_while_the_leader_keeps_hearing_nodes_again() {
+        let (mut standby, now) = (Callers::default(), Instant::default());
+        (0..9).for_each(|nth| standby.note_hello(&format!("n{nth}"), now));
+        let is_fitter = |direct| standby.compare_with(Reach { direct, relayed: 0 }, now) == Fitness::Better;
+        assert_eq!([9, 5, 7, 4, 4].map(is_fitter), [false, true, false, true, true]);
     }
 
     #[test]
