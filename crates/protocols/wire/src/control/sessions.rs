@@ -250,6 +250,8 @@ pub struct Renewal {
     pub recorders: Added<10, Option<Roster<String>>>,
     pub credit: Added<10, CreditNews>,
     pub notifications: Vec<Notification>,
+    /// How many gateways the cell has. The more there are, the less often each visits the other cells.
+    pub gateways: Added<12, u32>,
 }
 
 /// The lease that a renewal grants. These are ordered from worse to better.

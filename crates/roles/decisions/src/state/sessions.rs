@@ -146,6 +146,7 @@ impl ControllerState {
             recorders: Added::always(self.recording().roster().cloned()),
             credit: held_credit.map(|held| self.credit_news(session, held)),
             notifications,
+            gateways: Added::if_switched_on(self.cell.cluster_version(), self.sessions.len() as u32),
         })
     }
 

@@ -40,6 +40,8 @@ pub struct Membership {
     pub shared: Arc<SharedCell>,
     pub(super) controllers: Rc<Controllers>,
     pub uses: Rc<UseReports>,
+    /// How many gateways the cell had at the last renewal.
+    pub(super) gateways: Cell<u32>,
     state: RefCell<CellState>,
     /// The recorders, as the last renewal has them.
     /// Each roster that a renewal has named lately, and when one last did.
@@ -78,6 +80,7 @@ impl Membership {
             shared,
             uses: UseReports::new(host, gateway, controllers.clone()),
             controllers,
+            gateways: Cell::default(),
             state: state.into(),
             recorders: RefCell::default(),
             is_refused: Cell::default(),

@@ -88,6 +88,49 @@ fn clients_that_wait_for_slow_controllers_cost_those_no_connections_of_their_own
 }
 
 #[test]
+fn the_visits_that_a_controller_gets_do_not_grow_with_the_number_of_gateways() {
+    let [from_16, from_96] = [16, 96].map(|gateways| {
+        let (cluster, _) = cells::<2>(gateways);
+        let visits = || cluster.world.connections_made_to(&Controller(0).to_string());
+        cluster.world.run_for(5 * SECOND);
+        let before = visits();
+        cluster.world.run_for(30 * SECOND);
+        visits() - before
+    });
+    assert!(
+        from_16 > 0 && from_96 <= 2 * from_16,
+        "{from_16} visits from 16 gateways, and {from_96} from 96"
+    );
+}
+
+#[test]
+fn a_gateway_that_no_cell_has_answered_leaves_the_cells_in_peace_while_its_guests_wait() {
+    let (cluster, _) = cells::<3>(1);
+    let controllers = [0, 1, 2].map(Controller);
+    controllers.iter().for_each(|&machine| cluster.process(machine).pause());
+    cluster.restart(Directory(0));
+    cluster.restart(Gateway(0));
+    cluster.world.run_for(SECOND);
+    let (host, gateway) = (cluster.world.host(), Gateway(0).to_string());
+    let guest = async {
+        let client = weir_nbd::Client::connect(&host, &Gateway(0).nbd_address(), "v1").await.unwrap();
+        client.read(0, 4096).await.unwrap()
+    };
+    let watch = async {
+        let mut called = 0;
+        for _ in 0..200 {
+            host.sleep(SECOND / 10).await;
+            let callees = cluster.world.callees_of(&gateway);
+            called += controllers.iter().filter(|it| callees.contains(&it.to_string())).count();
+        }
+        controllers.iter().for_each(|&machine| cluster.process(machine).resume());
+        called
+    };
+    let called = cluster.wait("the guest", join(watch, guest)).0;
+    assert!(called < 2 * 200, "it has called {} cells at a time", called as f32 / 200.0);
+}
+
+#[test]
 fn a_gateway_that_no_client_has_used_adopts_the_volumes_of_every_cell() {
     let (cluster, volumes) = cells::<3>(1);
     volumes.iter().for_each(|volume| cluster.attach(volume, 0).write(0..8));
