@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_commands::admin::ListCells;
 use weir_commands::health_report::{Monitor, RoleMetrics};
 use weir_core::{Expiry, Role};
-use weir_host::{Host, Instant};
+use weir_host::{Backoff, Host, Instant};
 use weir_wire::Controllers;
 use weir_wire::control::ReportExpiries;
 
@@ -16,6 +16,9 @@ const BETWEEN_REPORTS: Duration = Duration::from_secs(60);
 const BETWEEN_REPORTS_OF_API: Duration = Duration::from_secs(5);
 const BETWEEN_LOG_LINES: Duration = Duration::from_secs(3600);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A cell gets the reports of every gateway of the cluster, each on connections of its own. Short tries would keep it too busy
+/// to answer any in time.
+const TOLD_WITHIN: Backoff = Backoff { first: Duration::from_secs(4), longest: BETWEEN_REPORTS };
 const BETWEEN_VISITS: Duration = Duration::from_secs(600);
 /// An etcd member that could not be reached, or whose certificate is due, is checked again this soon.
 const BETWEEN_EAGER_VISITS: Duration = Duration::from_secs(10);
@@ -34,15 +37,16 @@ impl WarningTarget {
         let addresses = match self {
             Self::Cell(controllers) => controllers.clone(),
             Self::Directory(directory) => {
-                let cells = Controllers::new(host, directory).try_each(&ListCells, ANSWER_WITHIN).await;
-                cells.ok()?.into_iter().next().filter(|controllers| !controllers.is_empty())?
+                let cells = Controllers::new(host, directory).call(&ListCells).await;
+                cells.into_iter().next().filter(|controllers| !controllers.is_empty())?
             }
             Self::OwnCell(monitor, own) => match monitor.read().figures {
                 RoleMetrics::Standby(active) => vec![active?],
                 _ => vec![own.clone()],
             },
         };
-        Controllers::new(host, &addresses).try_each(report, ANSWER_WITHIN).await.ok()
+        Controllers::new(host, &addresses).call(report).await;
+        Some(())
     }
 }
 
@@ -57,34 +61,40 @@ fn due(host: &Host) -> Vec<Expiry> {
 /// It reports once at the start, which withdraws what an earlier run has reported. Then any role but
 /// the API is silent until something is due.
 pub fn keep_reporting(host: &Host, name: &str, audience: WarningTarget) {
-    let (own, name) = (host.clone(), name.to_owned());
-    let is_api = host.tls().is_some_and(|tls| tls.identity().role() == Role::Api);
-    let reporting = async move {
-        let (host, mut reported, mut log_at) = (own, None::<(Instant, Vec<String>)>, Instant::default());
-        loop {
-            host.sleep(POLL_INTERVAL).await;
-            let due = due(&host);
-            if !due.is_empty() && host.now() >= log_at {
-                due.iter().for_each(|expiry| tracing::warn!("{}", expiry.warning("")));
-                log_at = host.now() + BETWEEN_LOG_LINES;
-            }
-            let holders: Vec<_> = due.iter().map(|expiry| expiry.holder.clone()).collect();
-            let is_known = reported.as_ref().is_some_and(|(at, told)| {
-                let is_recent = match is_api {
-                    true => host.now() - *at < BETWEEN_REPORTS_OF_API,
-                    false => holders.is_empty() || host.now() - *at < BETWEEN_REPORTS,
-                };
-                *told == holders && is_recent
-            });
-            if !is_known {
-                // A report that is not answered may have arrived, and must then be withdrawn too.
-                let told = audience.tell(&host, &ReportExpiries { name: name.clone(), due }).await;
-                reported = told.map(|()| (host.now(), holders));
-            }
-        }
-    };
     if host.tls().is_some() {
-        host.spawn(reporting);
+        host.spawn(report_for_ever(host.clone(), name.into(), audience));
+    }
+}
+
+async fn report_for_ever(host: Host, name: String, audience: WarningTarget) {
+    let role = host.tls().map(|tls| tls.identity().role());
+    let (mut reported, mut log_at, mut failures) = (None::<(Instant, Vec<String>)>, Instant::default(), 0);
+    // After a blackout, all of a cluster's gateways start together, and its first cell has more urgent work.
+    let is_one_of_many = role == Some(Role::Gateway) && matches!(audience, WarningTarget::Directory(_));
+    let spread = if is_one_of_many { BETWEEN_REPORTS } else { Duration::ZERO };
+    let mut first_at = host.now() + spread.mul_f64(host.random() as f64 / u64::MAX as f64);
+    loop {
+        host.sleep(POLL_INTERVAL).await;
+        let due = due(&host);
+        if !due.is_empty() && host.now() >= log_at {
+            due.iter().for_each(|expiry| tracing::warn!("{}", expiry.warning("")));
+            (log_at, first_at) = (host.now() + BETWEEN_LOG_LINES, host.now());
+        }
+        let holders: Vec<_> = due.iter().map(|expiry| expiry.holder.clone()).collect();
+        let is_known = reported.as_ref().is_some_and(|(at, told)| {
+            let is_recent = match role {
+                Some(Role::Api) => host.now() - *at < BETWEEN_REPORTS_OF_API,
+                _ => holders.is_empty() || host.now() - *at < BETWEEN_REPORTS,
+            };
+            *told == holders && is_recent
+        });
+        if !is_known && host.now() >= first_at {
+            // A report that is not answered may have arrived, and must then be withdrawn too.
+            let report = ReportExpiries { name: name.clone(), due };
+            let told = host.timeout(TOLD_WITHIN.after(failures), audience.tell(&host, &report)).await;
+            reported = told.ok().flatten().map(|()| (host.now(), holders));
+            failures = if reported.is_some() { 0 } else { failures + 1 };
+        }
     }
 }
 
@@ -110,5 +120,29 @@ pub fn keep_visiting_etcd(host: &Host, members: &[String]) {
                 }
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_wire::control::ControlCall;
+    use weir_wire::types::NotActive;
+    use weir_world::World;
+
+    use super::*;
+
+    #[test]
+    fn a_cell_that_takes_no_report_gets_few_connections_for_it() {
+        let world = World::new(1);
+        let (server, gateway) = (world.start("controller"), world.start("gateway"));
+        let listener = server.host().listen("controller:1").unwrap();
+        server.spawn(weir_rpc::serve(server.host(), listener, |call, _| {
+            let ControlCall::ReportExpiries(_, to) = call else { panic!("nothing else is asked") };
+            to.reply(Err(NotActive));
+        }));
+        let audience = WarningTarget::Cell(vec!["controller:1".into()]);
+        gateway.spawn(report_for_ever(gateway.host(), "g".into(), audience));
+        world.run_for(2 * BETWEEN_REPORTS);
+        assert!((1..10).contains(&world.connections_made_to("controller")));
     }
 }
