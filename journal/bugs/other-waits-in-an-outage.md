@@ -26,3 +26,7 @@ The gateway still confirmed the news, so the leader rightly freed the pieces. Re
 **Fix.** The seeds with outages no longer plant this, and all other seeds still do. We did not make the planted loss leave a gap, since the code that it is meant to reach would then hardly ever run.
 
 **Test.** `reads_go_on_in_an_outage_although_their_extent_has_just_been_moved` runs the three seeds, though their schedules have changed since.
+
+## What was run afterwards
+
+All five seeds pass, and so do the first 19 from 84000000 on. The machine was too busy for the other seeds of those 400, so the rate of such waits has not been measured again.
