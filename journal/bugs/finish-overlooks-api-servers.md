@@ -21,4 +21,4 @@ A keeper of etcd's revocation list may call nobody. So `weir etcd` puts its rele
 ## What is left
 
 An API server of 0.4.0 calls only when it starts and with each request. If it has had none since the last controller was restarted, no process of the cluster knows of it, and the same holds for a mover that has been down since then.
-Either is refused after the finish with the advice to upgrade, and status lists it as soon as it calls.
+Either is refused after the finish with the advice to upgrade, and status lists it as soon as it calls a controller.
