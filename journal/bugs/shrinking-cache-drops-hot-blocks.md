@@ -19,4 +19,5 @@ Caches shrank as late in nine other seeds, with no miss. We did not reproduce th
 
 **No fix was tried.** Displaced runs could be spared the margin, but then they would evict their equals, which may be read just as much. Telling a block that was read from its neighbours would change what every cache admits, and needs the cache's model.
 
-**The test.** `a_cache_that_shrinks_for_the_metadata_keeps_its_hottest_blocks` is expected to fail. It depends on a schedule, since we have no direct scene yet. Since the work on speed, seed 30 passes, and the test runs seed 1. That has one miss after caches have shrunk late, which we did not trace further. The first test keeps its other seeds, its limit and its workload.
+**The test.** `a_cache_that_shrinks_for_the_metadata_keeps_its_hottest_blocks` is expected to fail. It was pinned to one seed, and twice stopped failing when schedules shifted.
+It now makes the metadata grow, with 400 volumes. That cost 6 to 15 of the 20 blocks in 4 of 31 seeds, so it tries up to 96. The first test has all its 32 seeds again.

@@ -84,8 +84,8 @@ fn flash_is_still_warm_after_every_process_has_crashed() {
     assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0);
 }
 
-/// Returns how many of the hot blocks are slow once a gateway that never saw them read has rewritten them.
-fn misses_after_rewriting_elsewhere(seed: u64) -> usize {
+/// Has a gateway that never saw the hot blocks read rewrite them.
+fn rewritten_elsewhere(seed: u64) -> (Cluster, Rc<Volume>) {
     let (cluster, volume) = hot_stripe(seed);
     cluster.stop_gateway(0);
     let guest = cluster.attach(&volume, 1);
@@ -94,25 +94,35 @@ fn misses_after_rewriting_elsewhere(seed: u64) -> usize {
     // These writes push out whatever is on flash only for having been written.
     (4096..5696).step_by(32).for_each(|block| guest.write(block..block + 32));
     cluster.world.run_for(30 * SECOND);
-    misses_of_hot_blocks(&cluster, &volume, 1)
+    (cluster, volume)
 }
-
-/// With this seed, the copy of the metadata takes a part of the caches after the blocks have been rewritten.
-const SEED_WITH_SHRINKING_CACHE: u64 = 1;
 
 #[test]
 fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it() {
-    let seeds = (0..32).filter(|&seed| seed != SEED_WITH_SHRINKING_CACHE);
-    let mut missed = Vec::from_iter(seeds.map(|seed| (seed, misses_after_rewriting_elsewhere(seed))));
-    missed.retain(|&(_, misses)| misses > 0);
+    let misses_with = |seed| {
+        let (cluster, volume) = rewritten_elsewhere(seed);
+        (seed, misses_of_hot_blocks(&cluster, &volume, 1))
+    };
+    let missed = Vec::from_iter((0..32).map(misses_with).filter(|&(_, misses)| misses > 0));
     assert!(missed.is_empty(), "seeds and their misses: {missed:?}");
 }
 
+/// The records of many volumes halve some caches, which still have room for three times the hot blocks. About one seed in eight loses some.
 #[test]
 #[should_panic(expected = "hot blocks have lost their flash")]
 fn a_cache_that_shrinks_for_the_metadata_keeps_its_hottest_blocks() {
-    let misses = misses_after_rewriting_elsewhere(SEED_WITH_SHRINKING_CACHE);
-    assert_eq!(misses, 0, "hot blocks have lost their flash");
+    for seed in 0..96 {
+        let (cluster, volume) = rewritten_elsewhere(seed);
+        for nth in 0..400 {
+            cluster.create_volume(&format!("{nth:0>100}"), 1, Policy::new(3, None).unwrap(), false);
+        }
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(
+            misses_of_hot_blocks(&cluster, &volume, 1),
+            0,
+            "hot blocks have lost their flash, at seed {seed}"
+        );
+    }
 }
 
 /// Returns how many reads have missed flash, on all nodes together.
