@@ -32,10 +32,11 @@ Marks are not counted, so a node remembers which pieces several volumes ask for,
 **The cause.** A slot is kept by its own node unless that is away, and a node without flash is not away.
 
 **The fix.** Gateways are told which nodes have no flash. For such a volume, the peer that would stand in for an absent node keeps their slots, and is asked first.
+The first try overlooked reads that are gathered from several places, which still went to the node itself.
 To move the pieces off the node was rejected. It would copy terabytes for a device that may be replaced within the hour, and a cell of six nodes has no other home for them.
 
 Status also names a volume that has come no nearer to being on flash for two minutes, with the warning `volume_off_flash`.
 
 **What it cost.** A slot that the peer has no room for is decoded, which takes four seeks in place of one.
 
-**The tests** are `it_is_back_on_flash_after_a_node_s_only_flash_has_been_removed` and `status_names_a_volume_for_which_no_node_has_flash_any_more`.
+**The tests** are `it_is_back_on_flash_after_a_node_s_only_flash_has_been_removed` and `status_names_a_volume_that_stays_partly_off_flash`.

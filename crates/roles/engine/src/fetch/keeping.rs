@@ -66,7 +66,7 @@ impl ExtentReader {
     }
 
     /// Whether a guest's read is answered from the flash of such a node.
-    pub(super) fn reads_from_stand_in(
+    pub fn reads_from_stand_in(
         &self,
         first: Location,
         PieceRead { index, node, read, .. }: &PieceRead,

@@ -390,7 +390,10 @@ impl ExtentReader {
         let count = count.min(in_order.end - place);
         let promotion = options.within(place - in_order.start, in_order.end - place - count).promotion;
         let class = self.ownership.limits.flash_class();
+        // A stand-in is asked only by reads that promote.
+        let needs_stand_in = options.class == Class::Client && !options.only_tags && self.cannot_keep(&node);
         let promotion = promotion
+            .or(needs_stand_in.then(|| Promotion::alone(Heat::KEPT)))
             .filter(|_| class != FlashClass::Never)
             .map(|promotion| Promotion { heat: class.heat_for(promotion.heat), ..promotion });
         Ok(PieceRead {

@@ -126,7 +126,9 @@ impl Reader {
         }
         let options = self.options_for(span, caching);
         let piece_read = self.extent_reader.piece_read(span.first, span.slots, options).ok()?;
-        (!piece_read.starts_elsewhere()).then_some(SpanRead { options, piece_read })
+        let goes_elsewhere =
+            piece_read.starts_elsewhere() || self.extent_reader.reads_from_stand_in(span.first, &piece_read);
+        (!goes_elsewhere).then_some(SpanRead { options, piece_read })
     }
 
     async fn read_batch(

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_admin::volumes::{Create, NewStorage};
 use weir_admin::{Client, Named};
+use weir_core::compat::ClusterVersion;
 use weir_core::size::MIB;
 use weir_core::{FlashClass, Policy};
 use weir_sim::{Cluster, Machine, Shape, Volume};
@@ -33,18 +34,18 @@ fn striped() -> Policy {
 impl Rig {
     /// Both volumes have been written and left, and the neighbour has taken the flash.
     fn new(seed: u64, policy: Policy) -> Self {
-        Self::keeping_deleted(seed, policy, Duration::ZERO)
+        Self::shaped(seed, policy, |shape| shape)
     }
 
-    fn keeping_deleted(seed: u64, policy: Policy, keep_deleted: Duration) -> Self {
+    fn shaped(seed: u64, policy: Policy, change: impl FnOnce(Shape) -> Shape) -> Self {
         // A controller would choose extents of this length.
         let shape = Shape {
             encode_after: SECOND,
             max_extent_slots: 96,
-            keep_deleted,
+            keep_deleted: Duration::ZERO,
             ..Shape::of_mebibytes(&[48; NODES])
         };
-        let cluster = Cluster::new(seed, shape);
+        let cluster = Cluster::new(seed, change(shape));
         let volume = cluster.create_volume("disk", BLOCKS, policy, false);
         let neighbour = cluster.create_volume("neighbour", NEIGHBOURS_BLOCKS, striped(), false);
         cluster.attach(&volume, 0).write(0..BLOCKS);
@@ -206,7 +207,7 @@ fn a_volume_gives_way_if_it_loses_its_class_while_no_gateway_runs() {
 
 #[test]
 fn a_deleted_volume_gives_way_although_its_data_is_kept() {
-    let rig = Rig::keeping_deleted(1, striped(), 3600 * SECOND);
+    let rig = Rig::shaped(1, striped(), |shape| Shape { keep_deleted: 3600 * SECOND, ..shape });
     rig.give(FlashClass::Always);
     rig.cluster.delete_volume(&rig.volume);
     assert_gives_way(&rig);
@@ -280,7 +281,6 @@ fn remove_flash(cluster: &Cluster, node: usize) {
 }
 
 #[test]
-#[should_panic(expected = "reads still go to spindles")]
 fn it_is_back_on_flash_after_a_node_s_only_flash_has_been_removed() {
     for (seed, policy) in each_policy() {
         let rig = Rig::new(seed, policy);
@@ -291,6 +291,24 @@ fn it_is_back_on_flash_after_a_node_s_only_flash_has_been_removed() {
         assert_eq!(rig.misses(), 0, "reads still go to spindles, at seed {seed}");
         assert_eq!(rig.shown("disk").flash_left_bytes, 0);
     }
+}
+
+/// No node stands in for one without flash until the upgrade has been finished.
+#[test]
+fn status_names_a_volume_that_stays_partly_off_flash() {
+    let rig =
+        Rig::shaped(1, striped(), |shape| Shape { first_version: ClusterVersion::OF_LAST_RELEASE, ..shape });
+    rig.give(FlashClass::Always);
+    let is_named = || {
+        let warnings = rig.cluster.status().warnings;
+        warnings.iter().any(|it| it.to_string().contains("'disk' should be always on flash"))
+    };
+    assert!(!is_named());
+    remove_flash(&rig.cluster, rig.cluster.first_extent_nodes()[0]);
+    rig.cluster.world.run_for(180 * SECOND);
+    assert!(is_named());
+    rig.give(FlashClass::Auto);
+    assert!(!is_named());
 }
 
 /// Returns how much is promoted by background reads through a gateway, of a snapshot that gateway 0 owns.
