@@ -12,6 +12,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [many-machines](many-machines.md): a cluster on separate machines
 - [real-disk](real-disk.md): measurements on a real disk
 - [scale-runs](scale-runs.md): the figures of every run at true size and on many machines
+- [thousand-machines](thousand-machines.md): eight cells on 1,000 machines as the guides deploy them, with a lost node, a lost rack and a blackout
 - [where-the-time-goes](where-the-time-goes.md): the main job with real requests on 64 storage machines, beside its limit
 
 ## Volumes
