@@ -21,6 +21,7 @@ SAMPLE_SECONDS, STATUS_SECONDS, STATUS_WITHIN = 3, 1, 8
 LOAD_SECONDS, FAULTS_AT, PAUSE_SECONDS, DARK_SECONDS = 100, 35, 8, 5
 FILLS_BEGIN_WITHIN = 20
 LOSES_A_NODE, LOSES_A_RACK, IS_PAUSED = 0, 1, 2
+PASSING_REFUSALS = ["no controller is active", "no active controller"]
 KEPT = ["result", "rate", "read_ms", "write_ms", "longest_stall_ms", "wrong_answers", "given_up", "unanswered", "ops"]
 
 
@@ -142,7 +143,7 @@ class Host:
         for cluster, words in [(self.layout.controllers(cell), ["metadata", "begin"]), (directory, create)]:
             while (done := self.command(cluster, words)).returncode:
                 print(done.stderr, flush=True)
-                if "no controller is active" not in done.stderr:
+                if not any(it in done.stderr for it in PASSING_REFUSALS):
                     return False
         self.record("starts", cell=cell, began=at)
         return True
