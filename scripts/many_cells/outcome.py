@@ -39,7 +39,7 @@ def use(samples: list[Record], role: str, began: float, ended: float) -> float:
     if len(within) < 2:
         return 0
     first, last = within[0], within[-1]
-    return float(last["ticks"][role] - first["ticks"][role]) / os.sysconf("SC_CLK_TCK") / (last["at"] - first["at"])
+    return float((last["ticks"][role] - first["ticks"][role]) / os.sysconf("SC_CLK_TCK") / (last["at"] - first["at"]))
 
 
 def repair(statuses: list[Record], fault: float, ended: float) -> dict[str, str]:

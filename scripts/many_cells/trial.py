@@ -1,8 +1,8 @@
 """Runs a cluster of several cells on up to 1,000 machines, as the guides deploy it, and makes a table of what happened.
 
-    python3 scripts/many_cells SITE plan --hosts 'host{}' [--machines 1000] [--cells 8]
+    python3 scripts/many_cells/trial.py SITE plan --hosts 'host{}' [--machines 1000] [--cells 8]
 
-That makes the folder SITE. Copy it, this script, weir, etcd and nbdload to every host. Then give each of these steps on all
+That makes the folder SITE. Copy it, this folder of scripts, weir, etcd and nbdload to every host. Then give each of these steps on all
 hosts, with the host's number as --me, and with the same Unix time as --at:
 
     start, fill, load, verify, blackout, stop
