@@ -2,7 +2,8 @@
 
 **Found by** the scenarios of `slowness::rebuilds`, in which four volumes ask for three times what a cell carries while it loses a node.
 
-**How it showed.** The longest request of a steady guest took 2 to 4 s on links of 20 Mbit/s, and 0.5 to 1.1 s at 100 Mbit/s. Where half of the nodes' disks took 100 ms longer, flash included, it took 3 to 10 s. With 20 ms, one cold read took 2.7 s in one of two seeds. On the links, that began before the loss.
+**How it showed.** The longest request of a steady guest took 2 to 5 s on links of 20 Mbit/s, and 0.5 to 1.1 s at 100 Mbit/s. Where half of the nodes' disks took 100 ms longer, flash included, it took 3 to 10 s. With 20 ms, one cold read took 2.7 s in one of two seeds. On the links, that began before the loss.
+At 20 Mbit/s, steady guests were also still slow 10 s after the backlog in one run, with a p90 of 192 ms against 4.
 
 **The cause,** by reading and from the requests' stages. A volume may have 1 MiB of reads and 640 KiB of writes on the urgent lane, whatever the link carries, so four floods can put seconds in front of a small request.
 The simulated link also has one queue for all of a machine's connections, which reached about a second. On slow disks, a write waits for the appends before it while its log moves, and a cold read for the long transfers of others.

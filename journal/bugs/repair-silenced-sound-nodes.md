@@ -11,9 +11,18 @@ None came within the first timeout of 3 s. The worker then asked again, while th
 **The fix.** The window counts slots, and a job asks each piece for a quarter of it at most. It begins at 512 KiB, and again after 5 s without a read. Each answer shows what the network carries in half a second, so on a fast one the first answer opens it fully.
 A read that has taken 3 s gives up its place, so a disk that hangs keeps nobody from the others. That scene then healed in 21 to 25 s with three seeds, and no sound node was suspect. The test has a heavier flood, under which it takes about 33 s.
 
-**What is left.** The least window is still too much for narrower links. In an idle cell of seven nodes on 8 Mbit/s, a sound node became suspect. On 2 Mbit/s all did, and it had not healed after ten minutes, as without the fix.
-A smaller one was not tried, since repair has only the least window wherever guests keep a link's queue long.
+**That alone was not enough.** The least window is twice the one read that the old window came down to in `a_repair_through_narrow_links_that_guests_keep_full_does_not_keep_silencing_its_nodes`, and that test then failed with three seeds of six.
+It showed a second cause. A node waits a whole second for a controller that answers slowly, and sent nothing meanwhile, so a queue that grew by half a second made it suspect. It now repeats the heartbeat during that wait.
 
-**The cost.** A node's first job after a rest makes one more read of each piece, of 128 KiB. Reads that warm the cache are held to 512 KiB until one has been answered. The main job has not been measured with this.
+| That test, with 13 seeds | Passed | Seeds with a sound node suspect | Seconds to heal |
+|---|---|---|---|
+| **Repeated heartbeats** | 13 | 2, for a second | 14 to 21 |
+| Half the least window. The rack's test failed with one seed of three | 13 | 1 | 14 to 25 |
+| Both | 12 | 1 | 15 to 24 |
+
+**What is left.** The least window is too much for still narrower links. Before heartbeats were repeated, a sound node of an idle cell became suspect on 8 Mbit/s. On 2 Mbit/s all did, and the cell had not healed after ten minutes, as without the fix.
+Neither has been run since.
+
+**The cost.** A node's first job after a rest makes one more read of each piece, of 128 KiB. Reads that warm the cache are held to 512 KiB until one has been answered. A slow controller gets two heartbeats a second from each node, where it got one. The main job has not been measured with this.
 
 **The tests,** in `scenarios::slowness::rebuilds`, are `the_repair_of_a_rack_on_very_narrow_links_silences_no_sound_node` and `a_repair_silences_no_node_although_one_whole_read_would_fill_its_link_for_seconds`.

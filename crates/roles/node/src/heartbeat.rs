@@ -12,7 +12,9 @@ use weir_core::compat::{Added, Software};
 use weir_host::{Host, Instant};
 use weir_rpc::Link;
 use weir_wire::Controllers;
-use weir_wire::control::{HEARTBEAT_INTERVAL, Heartbeat, Hello, NodeProfile, Refusal};
+use weir_wire::control::{
+    HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, NodeProfile, Refusal, Unreachable,
+};
 use weir_wire::types::NodeLoad;
 
 use crate::Config;
@@ -23,6 +25,8 @@ use crate::store::{Capacity, Store};
 
 /// If a controller takes longer to answer, the next one is tried.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+/// This is just after that, so a heartbeat that has timed out is not repeated.
+const REPEATED_AFTER: Duration = Duration::from_millis(550);
 /// While the node is not reconciled, or no controller answers, it sends its first few heartbeats at this
 /// interval.
 const FIRST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
@@ -141,7 +145,7 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
 
         node.last_heartbeat.borrow_mut().load = heartbeat.load;
         let mut is_confirmed = false;
-        match controllers.try_each(&heartbeat, REPLY_TIMEOUT).await {
+        match send(host, &controllers, &heartbeat).await {
             Ok(Ok(heartbeat_reply)) => {
                 if store.heartbeat_reply(&heartbeat_reply, &heartbeat) {
                     heartbeat_reply
@@ -202,6 +206,22 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
         // A disk that has failed is reported at once.
         let has_news = || (store.inventory_version(), store.takes_appends()) != reported;
         select(pin!(host.sleep_until(sample.at + pause)), pin!(store.disks_changed.until(has_news))).await;
+    }
+}
+
+/// A controller that answers slowly is given more time. The heartbeat is repeated meanwhile, or a queue that grew by half a second
+/// on a full link would be enough to make the node suspect.
+async fn send(
+    host: &Host,
+    controllers: &Controllers,
+    heartbeat: &Heartbeat,
+) -> Result<Result<HeartbeatReply, Refusal>, Unreachable> {
+    let mut answer = pin!(controllers.try_each(heartbeat, REPLY_TIMEOUT));
+    loop {
+        match host.timeout(REPEATED_AFTER, &mut answer).await {
+            Ok(answer) => return answer,
+            Err(_) => drop(controllers.send_again(heartbeat)),
+        }
     }
 }
 

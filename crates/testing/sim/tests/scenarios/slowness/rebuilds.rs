@@ -155,11 +155,13 @@ fn lose(cluster: &Cluster, lost: Range<usize>, limit: Duration) -> bool {
 struct Outcome {
     has_kept_first_bound: bool,
     longest_steady_request: Duration,
+    is_back_at_latency: bool,
 }
 
 impl Outcome {
     fn check_steady_guests(&self) {
         assert!(self.longest_steady_request < SECOND, "a steady guest has stalled: {self:?}");
+        assert!(self.is_back_at_latency, "steady guests are still slow");
     }
 
     fn check_all(&self) {
@@ -223,11 +225,9 @@ fn rebuild(scene: Scene) -> Outcome {
     cluster.world.run_for(9 * SECOND);
     let after = latency();
     // Even with no load, a write takes a few turns at whichever slow disks its log is on.
-    assert!(
-        after < 2 * before + 4 * scene.disk_delay,
-        "steady guests took {before:?}, and now take {after:?}"
-    );
-    let outcome = Outcome { has_kept_first_bound, longest_steady_request: tally.longest.get() };
+    let is_back_at_latency = after < 2 * before + 4 * scene.disk_delay;
+    let outcome =
+        Outcome { has_kept_first_bound, longest_steady_request: tally.longest.get(), is_back_at_latency };
     println!("{outcome:?}");
     outcome
 }
@@ -249,12 +249,13 @@ fn a_flood_on_narrow_links_holds_up_neither_repair_nor_steady_guests() {
 
 #[test]
 fn a_flood_on_slow_disks_does_not_hold_up_repair() {
-    assert!(rebuild(SLOW_DISKS).has_kept_first_bound);
+    let outcome = rebuild(SLOW_DISKS);
+    assert!(outcome.has_kept_first_bound && outcome.is_back_at_latency, "{outcome:?}");
 }
 
 #[test]
 fn a_flooded_cell_heals_on_very_slow_disks() {
-    rebuild(VERY_SLOW_DISKS);
+    assert!(rebuild(VERY_SLOW_DISKS).is_back_at_latency);
 }
 
 #[test]
