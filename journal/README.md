@@ -311,6 +311,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The list of snapshots was far off in what a deletion frees](bugs/deletion-frees-other-than-listed.md)
 - [A refused deletion destroyed snapshots, and a purge could stop halfway](bugs/deletion-in-steps.md)
 - [The API confirmed the deletion of a snapshot that stayed (P45, P80)](bugs/deletion-of-a-renamed-snapshot.md)
+- [A deletion was called done, and its backup stayed](bugs/deletion-spared-a-mended-entry.md)
 - [A client whose handshake was under way got into a demoted volume](bugs/demotion-lets-in-a-late-client.md)
 - [With several cells, a volume that exists was denied (M16)](bugs/denied-volumes.md)
 - [A purged tenant's data stayed in the bucket (C6)](bugs/departed-tenant-stayed-in-the-bucket.md)

@@ -48,3 +48,9 @@ So a request that stands still has its server probed. It fails after 30 s if the
 - A pack in a folder takes one more sync, which finds out whether the share is slow.
 - A command whose target or remote is down waits for two movers to fail.
 - On a slow link, a crash still costs the sections that were in flight.
+
+## What has been run
+
+With 64 guests of instant restores, a debug build of the mover took 397 MiB, where 0.4.0 took 2.7 GiB. The gateway took 230 MiB.
+47 seeds of `--forty-days` were clean. Their processes are paused for most of each day, so they show what depends on the clocks, and not what builds up tick by tick.
+`a_guest_keeps_its_ten_milliseconds_beside_a_backup_and_a_restore` had a p99 of 10.9 ms in one of 32 schedules. That rate was not measured before the change.

@@ -23,13 +23,16 @@ impl Vault {
         }
         let entry = unless_damaged(self.entry(name, Presence::Possible).await)?;
         self.remove([RESERVE.into()]).await?;
-        let is_spared = matches!(entry, Some(Entry::Live(it)) if Some(it.place) != place);
+        // An entry that could not be read when the deletion was asked for may be readable by now.
+        let listed = if let Some(Entry::Live(it)) = entry { Some(it.place) } else { None };
+        let place = place.or(listed);
+        let is_spared = listed.is_some() && listed != place;
         if !is_spared {
             ask(self.bucket.put(path_of_tombstone(name), Bytes::new())).await?;
             self.remove([path_of_entry(name)]).await?;
         }
         let place = match place {
-            None if !is_spared => self.all_members().await?.remove(name),
+            None => self.all_members().await?.remove(name),
             given => given,
         };
         let Some(place) = place else { return Ok(()) };

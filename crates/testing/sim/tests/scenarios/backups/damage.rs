@@ -336,3 +336,15 @@ fn a_pack_that_gives_an_error_for_good_is_damaged_and_holds_up_no_backup() {
     site.check(&(0..32).map(|_| back_up(&site, &disk)).last().unwrap());
     assert_eq!(verify(&site, &first.name), Err(ErrorCode::BackupDamaged));
 }
+
+#[test]
+fn a_backup_is_deleted_although_its_entry_has_become_readable_again_meanwhile() {
+    let (site, disk) = with_disk(1);
+    let (Site { cluster, client }, name) = (&site, back_up(&site, &disk).name);
+    let unreadable = paths_with(&site, "backups/").into_iter().collect();
+    cluster.bucket.set_faults(BucketFaults { unreadable, ..Default::default() });
+    let started = cluster.wait("a start", client.delete_backup(&client.new_request(), Site::TARGET, &name));
+    cluster.bucket.set_faults(BucketFaults::default());
+    assert!(super::is_done_within(&site, &started.unwrap(), 60 * SECOND));
+    assert!(site.listed().is_empty() && paths_with(&site, "/packs/").is_empty());
+}
