@@ -56,8 +56,8 @@ impl Stage {
 
 impl Swelling {
     /// A trim saves less but stores less too, and a new block stores more but saves no less.
-    fn is_beyond_tolerance(&self, volume: &Volume) -> bool {
-        let grown_slots = volume.surely_live_slots().saturating_sub(self.stored_slots);
+    fn is_beyond_tolerance(&self, volume: &Volume, live_slots: u64) -> bool {
+        let grown_slots = live_slots.saturating_sub(self.stored_slots);
         // Its owner's figures lag, so each slot of its log may have replaced a block that took next to nothing.
         let unreported_slots = (volume.kept.slots - volume.kept.cold_slots).min(volume.saved_slots());
         let unsaved_slots = self.saved_slots.saturating_sub(saved_in_blocks(volume)).max(unreported_slots);
@@ -92,9 +92,12 @@ impl SpaceAccounts {
         };
         let known = earlier.filter(|_| !level.is_open());
         let Some(mut swelling) = known.or_else(|| (head.saved_slots() > 0).then(new)) else { return };
-        let must_wait = level.is_down_to_promises
-            && swelling.is_beyond_tolerance(head)
-            && !head.has_reserved_all_it_stores();
+        // A new owner has much garbage in doubt, which must not lift the verdict.
+        let is_too_large = match swelling.stage {
+            Stage::Swollen => swelling.is_beyond_tolerance(head, head.live_slots()),
+            _ => level.is_down_to_promises && swelling.is_beyond_tolerance(head, head.surely_live_slots()),
+        };
+        let must_wait = is_too_large && !head.has_reserved_all_it_stores();
         let has_log = head.kept.sealed_log_slots() > 0;
         swelling.stage = if must_wait { swelling.stage.later(now, has_log) } else { Stage::Tolerated };
         if (swelling.stored_slots, swelling.saved_slots) != (head.live_slots(), saved_in_blocks(head)) {
