@@ -50,10 +50,11 @@ impl ExtentReader {
             if self.may_hedge(first, piece_read) && self.nodes().detours().may_hedge(Hedge::Late, pieces) {
                 piece_read.node.suspect(Probe::Read);
             } else if piece_read.read.class == Class::Background {
-                let queue =
-                    if piece_read.node.holds_up_outputs() { Duration::ZERO } else { BACKGROUND_QUEUE };
-                let is_stuck = self.host().sleep(queue).then(|()| self.until_stuck(piece_read));
-                piece_read.node.unless_stopped(is_stuck).await;
+                if !piece_read.node.holds_up_outputs() {
+                    let is_stuck =
+                        self.host().sleep(BACKGROUND_QUEUE).then(|()| self.until_stuck(piece_read));
+                    piece_read.node.unless_stopped(is_stuck).await;
+                }
             } else if piece_read.read.class == Class::Client && piece_read.waits_out_pauses() {
                 piece_read.node.unless_stopped(self.until_stuck(piece_read)).await;
             } else {
