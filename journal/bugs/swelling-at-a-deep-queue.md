@@ -16,3 +16,5 @@ Every overwrite of a client can be taken back and weighed, also one in a group.
 **The cost.** A write keeps a second reference to its slots until it is logged. In a cell that is down to its promises, a volume with compressed data may wait for a flush although it has not swollen. Neither was measured.
 
 **The test** is `a_neighbour_is_never_refused_while_a_volume_swells_manyfold_at_a_deep_queue`.
+
+**A mistake of the first fix.** After a takeover much garbage is in doubt, and the look at the first opening then lifted the verdict, so a larger overwrite was taken. A swollen volume now stays so until it has shrunk for certain, or the cell takes new blocks again.
