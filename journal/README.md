@@ -540,6 +540,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node whose journal was late overwrote pieces that only the journal knew](bugs/put-without-journal.md)
 - [Under a cap, one queue starved another](bugs/queue-starves-under-cap.md)
 - [What one seed in a thousand found](bugs/rare-seeds.md)
+- [An ended attachment's write appeared after the next guest had read the block (P11)](bugs/read-beside-a-tail.md)
 - [A read in line was not woken when it could have left](bugs/read-in-line-was-not-woken.md)
 - [Without controllers, a reader stopped if its volume had no owner](bugs/reader-without-an-owner.md)
 - [Thousands of readers that left together deposed every leader](bugs/readers-depose-every-leader.md)

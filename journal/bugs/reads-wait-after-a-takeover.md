@@ -5,14 +5,20 @@
 **Cause.** A node hears that an append was acknowledged only with the next. So the new owner finds the log's last write on one node, and cannot tell whether the others have it. It shows such a **tail** to nobody before that has all its copies again.
 Two nodes have no room for three copies, so the whole volume waited until the others counted as lost.
 
-**Fix.** It has two parts.
-
-- A log that has rested for 100 ms tells its copies how far it was acknowledged. A resting volume then has no tail, and opens at once. This needs version 12.
-- If a tail has not been copied within a second, the owner serves the reads that touch none of its blocks. Those blocks are the same wherever the log turns out to end. Writes, block status and a hydrating volume still wait.
+**Fix.** A log that has rested for 100 ms tells its copies how far it was acknowledged. A resting volume then has no tail, and opens at once. This needs version 12. A volume that was being written still waits.
 
 **Cost.** One small message to each copy after a write that no other follows within 100 to 200 ms. It touches no disk. A busy log sets one more timer in each 100 ms. We have not measured either.
 
-**Tests.** `a_volume_that_had_come_to_rest_is_read_whole_after_a_takeover_beside_two_dead_nodes` and `only_the_blocks_of_the_last_write_wait_after_a_takeover_that_has_nowhere_to_copy_them`.
+**The test** is `a_volume_that_had_come_to_rest_is_read_whole_after_a_takeover_beside_two_dead_nodes`.
+
+## Reading the other blocks was wrong
+
+We also had the owner serve the reads that touched no block of the tail, once that had gone uncopied for a second. We took those blocks to be the same wherever the log turns out to end.
+They are not, which [gave a wrong answer](read-beside-a-tail.md), and so we undid it.
+
+A safe form would first save the log's end, so that no later owner takes a longer copy. It would need a record for an end whose tail is still in doubt, and a model. We have not tried that.
+
+`only_the_blocks_of_the_last_write_wait_after_a_takeover_that_has_nowhere_to_copy_them` is expected to fail.
 
 ## The last write has no safe fix
 

@@ -8,10 +8,9 @@ mod bucket;
 mod limits;
 mod progress;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -67,8 +66,6 @@ pub struct Ownership {
     phase: Cell<Phase>,
     phase_changed: Signal,
     fails_early_requests: Cell<bool>,
-    /// Once the recovery waits only for copies of the log's tail, these are the blocks that it changes.
-    tail: OnceCell<Vec<Range<u64>>>,
     progressed_at: Cell<Instant>,
     tasks: RefCell<Vec<Task>>,
     /// What the volume is waiting for rather than risk a wrong answer, and when that was last reported.
@@ -97,7 +94,6 @@ impl Ownership {
             phase: Phase::Recovering.into(),
             phase_changed: Signal::default(),
             fails_early_requests: Cell::new(false),
-            tail: OnceCell::new(),
             progressed_at: host.now().into(),
             tasks: RefCell::default(),
             waits: RefCell::default(),
@@ -157,22 +153,10 @@ impl Ownership {
         self.phase_changed.raise();
     }
 
-    /// Lets reads of all but these blocks begin. The map must be complete, and its other blocks must not depend on how the
-    /// recovery ends.
-    pub fn let_read_all_but(&self, tail: Vec<Range<u64>>) {
-        self.tail.get_or_init(|| tail);
-        self.phase_changed.raise();
-    }
-
-    /// Is like [`Self::recovery_ended`], for a client's request. If that only reads, it gives the blocks.
-    pub async fn wait_for_recovery(&self, reads: Option<Range<u64>>) -> Result<(), IoError> {
-        let is_beside_tail = |(tail, read): (&Vec<Range<u64>>, &Range<u64>)| {
-            tail.iter().all(|blocks| blocks.end <= read.start || read.end <= blocks.start)
-        };
-        let may_begin =
-            || !self.is_recovering() || self.tail.get().zip(reads.as_ref()).is_some_and(is_beside_tail);
-        self.phase_changed.until(|| may_begin() || self.fails_early_requests.get()).await;
-        if may_begin() { Ok(()) } else { Err(IoError::Unreadable) }
+    /// Is like [`Self::recovery_ended`], for a client's request.
+    pub async fn wait_for_recovery(&self) -> Result<(), IoError> {
+        self.phase_changed.until(|| !self.is_recovering() || self.fails_early_requests.get()).await;
+        if self.is_recovering() { Err(IoError::Unreadable) } else { Ok(()) }
     }
 
     /// Returns once the volume is leaving or has closed.

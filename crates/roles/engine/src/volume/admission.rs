@@ -25,7 +25,6 @@ use weir_wire::types::usage::Hold;
 
 use super::Volume;
 use super::read_window::ReadWindow;
-use crate::blocks::BLOCK;
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::gc::FREE_CHANGED_PAGES;
@@ -164,35 +163,17 @@ impl Volume {
 
     /// Returns once a request may begin.
     pub(super) async fn admit(&self, charge: Charge, caller: &dyn Caller) -> Result<Passage<'_>, IoError> {
-        self.admit_at(charge, None, caller).await
-    }
-
-    /// A read that needs nothing but the map and the nodes gives its offset, since it may not need the whole recovery.
-    pub(super) async fn admit_at(
-        &self,
-        charge: Charge,
-        reads_at: Option<u64>,
-        caller: &dyn Caller,
-    ) -> Result<Passage<'_>, IoError> {
         match self.hinders(charge.operation) {
-            true => Box::pin(self.wait_in_lines(charge, reads_at, caller)).await,
+            true => Box::pin(self.wait_in_lines(charge, caller)).await,
             false => Ok(Passage::default()),
         }
     }
 
-    async fn wait_in_lines(
-        &self,
-        charge: Charge,
-        reads_at: Option<u64>,
-        caller: &dyn Caller,
-    ) -> Result<Passage<'_>, IoError> {
+    async fn wait_in_lines(&self, charge: Charge, caller: &dyn Caller) -> Result<Passage<'_>, IoError> {
         let mut passage = Passage::default();
         if self.ownership.is_recovering() {
             passage._early = self.ownership.early_requests.try_read().ok();
-            let reads = reads_at.map(|offset| offset / BLOCK..(offset + charge.bytes).div_ceil(BLOCK));
-            caller
-                .while_waiting(&self.ownership.host, pin!(self.ownership.wait_for_recovery(reads)))
-                .await??;
+            caller.while_waiting(&self.ownership.host, pin!(self.ownership.wait_for_recovery())).await??;
             caller.check_waiting()?;
         }
         for &rule in rules_for(charge.operation) {

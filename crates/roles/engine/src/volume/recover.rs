@@ -2,7 +2,6 @@
 //! after it.
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -148,11 +147,9 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     if !under_replicated.is_empty() {
         // Empty extents may be sealed and deleted meanwhile, and then no copy could confirm their ends again.
         grant.extents.retain(|extent| extents.get(extent.number).is_some());
-        let records = under_replicated.iter().filter_map(|(_, slot)| slot.record(0, ownership.info.id));
-        let tail = Vec::from_iter(records.map(|record| record.blocks()).filter(|blocks| !blocks.is_empty()));
         let attempt = Rc::new(Rewriting::default());
         let rewriting = pin!(re_replicate(volume, &loss, under_replicated, attempt.clone()));
-        let watching = pin!(watch_lacking(volume, &loss, &grant, &ended, tail));
+        let watching = pin!(watch_lacking(volume, &loss, &grant, &ended));
         if !select(rewriting, watching).await.factor_first().0? {
             attempt.is_given_up.set(true);
             tracing::warn!(
@@ -254,22 +251,15 @@ async fn re_replicate(
 /// With too few nodes or too little room, the tail cannot be written again. This reports that, and keeps trying to
 /// complete the short copies. It returns false once the tail is to be kept as it is: each node that lacked it has it, has
 /// been given up, or is lost. Like any other data of a lost node, the tail is then left to repair.
-///
-/// Meanwhile only the blocks of the `tail` are in doubt, so the others are read.
 async fn watch_lacking(
     volume: &Volume,
     loss: &Loss,
     grant: &Grant,
     replayed: &[Ended],
-    tail: Vec<Range<u64>>,
 ) -> Result<bool, IoError> {
     let ownership = &volume.ownership;
-    ownership.host.sleep(REPORT_EVERY).await;
-    // An acceptance of a loss is used up only by the checkpoint.
-    if !loss.has_occurred() {
-        ownership.let_read_all_but(tail);
-    }
     loop {
+        ownership.host.sleep(REPORT_EVERY).await;
         let ended = end_open_extents(volume, loss, grant).await;
         // If there is room, the writing is only slow, and there is nothing for an operator to do.
         let has_no_room = volume.extents.last_opening_was_refused();
@@ -287,6 +277,5 @@ async fn watch_lacking(
                 copy.node.name()
             ).node(copy.node.name()));
         }
-        ownership.host.sleep(REPORT_EVERY).await;
     }
 }

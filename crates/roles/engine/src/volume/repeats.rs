@@ -74,7 +74,7 @@ impl Volume {
         from: Option<Location>,
         caller: &Rc<dyn Caller>,
     ) -> Result<bool, IoError> {
-        caller.while_waiting(&self.ownership.host, pin!(self.ownership.wait_for_recovery(None))).await??;
+        caller.while_waiting(&self.ownership.host, pin!(self.ownership.wait_for_recovery())).await??;
         self.ownership.check_open()?;
         let written = from.and_then(|from| self.replayed.borrow().written_since(from, &write.range()));
         let written = written.unwrap_or_else(|| vec![write.range()]);

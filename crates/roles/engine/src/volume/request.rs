@@ -262,11 +262,9 @@ impl Volume {
         // Its parts pay for their bytes as they go. A debt for gigabytes would stop the volume long after it had ended.
         let paid_bytes = if is_long_zeroing { 0 } else { moved_bytes.unwrap_or(0) };
         let capped = (!request.is_probe() && request.payment == Payment::Due).then_some((1, paid_bytes));
-        let reads_at =
-            (request.operation == Operation::Read && self.hydration().is_none()).then_some(request.offset);
         let charge = Charge { operation: request.operation, bytes: paid_bytes, capped };
         let is_capped = self.ownership.limits.is_capped();
-        let passage = self.admit_at(charge, reads_at, &*caller).await?;
+        let passage = self.admit(charge, &*caller).await?;
         self.note_request(request.bytes, arrived);
         let (range, mut capped_for) = (request.range(), passage.capped_for);
         let outcome = match request.operation {
