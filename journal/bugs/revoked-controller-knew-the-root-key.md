@@ -20,7 +20,7 @@ The first day's copy of the authority must still open the cell, although it know
 
 **The cost.** After such a revocation every controller needs new credentials, and status warns until then. One that was down meanwhile cannot lead until it has them. Release 0.4.0 cannot open a cell under a dated key.
 
-**What is left.** An authority that is restored from a copy knows neither the revocation nor the certificate, and its credentials bring the cell back under the former key. The next revocation of a controller replaces that again.
-The revoked controller has also seen the keys of the volumes of its time, which [stay in use](../what-cannot-be-fixed.md#a-volumes-key-that-has-leaked).
+**What is left.** At first, [a copy of the authority brought back the former key](safe-copy-and-the-leaked-root-key.md).
+The revoked controller has seen the keys of the volumes of its time, which [stay in use](../what-cannot-be-fixed.md#a-volumes-key-that-has-leaked).
 
 **The test** is `revoking_a_controller_replaces_the_root_key_and_the_first_day_s_copy_of_the_authority_still_opens_the_data`.

@@ -117,6 +117,9 @@ impl AuthorityDirectory {
         lifetime: Duration,
     ) -> Result<Credentials> {
         self.check_is_in_office()?;
+        if to.role() == Role::Controller {
+            self.learn_of_revoked_controllers()?;
+        }
         let mut credentials = self.authority.issue(to, hosts, lifetime)?;
         let revoked = self.stored_in(REVOKED)?;
         credentials.revocations = Some(self.authority.list_beyond(&self.last_list()?, &revoked)?);
@@ -131,6 +134,19 @@ impl AuthorityDirectory {
         Ok(credentials)
     }
 
+    /// A copy of the authority must not hand out a root key that a controller on the list knows.
+    fn learn_of_revoked_controllers(&self) -> Result<()> {
+        let Some(list) = self.last_list()?.pop() else { return Ok(()) };
+        let mut news = self.unrevoked()?;
+        news.retain(|it| it.holder.role() == Role::Controller && list.serials().contains(&it.serial));
+        if news.is_empty() { Ok(()) } else { self.revoke(&news).map(drop) }
+    }
+
+    fn unrevoked(&self) -> Result<Vec<Issued>> {
+        let revoked: BTreeSet<_> = self.stored_in(REVOKED)?.into_iter().map(|issued| issued.serial).collect();
+        Ok(self.stored_in(ISSUED)?.into_iter().filter(|issued| !revoked.contains(&issued.serial)).collect())
+    }
+
     /// Returns the certificates that have been issued to `holder`, including those that are revoked.
     pub fn issued_to(&self, holder: &Identity) -> Result<Vec<Issued>> {
         Ok(self.stored_in(ISSUED)?.into_iter().filter(|issued| issued.holder == *holder).collect())
@@ -138,9 +154,7 @@ impl AuthorityDirectory {
 
     /// Returns the certificate that was issued last to each holder, among those that are not revoked.
     pub fn latest(&self) -> Result<Vec<Issued>> {
-        let revoked: BTreeSet<_> = self.stored_in(REVOKED)?.into_iter().map(|issued| issued.serial).collect();
-        let mut good = self.stored_in(ISSUED)?;
-        good.retain(|issued| !revoked.contains(&issued.serial));
+        let mut good = self.unrevoked()?;
         good.sort_by_key(|issued| (issued.holder.clone(), Reverse(issued.validity.from)));
         good.dedup_by(|later, first| later.holder == first.holder);
         Ok(good)

@@ -25,6 +25,10 @@ impl Subtree {
         Self { first: 0, height: HEIGHT, key }
     }
 
+    pub fn is_whole(self) -> bool {
+        self.height == HEIGHT
+    }
+
     pub fn secret_at(self, instant: u64) -> Option<[u8; 32]> {
         (instant >> self.height == self.first >> self.height).then(|| self.down_to(instant, 0).key)
     }

@@ -33,7 +33,7 @@ pub use certificate::{Issued, STORE_CLIENT, is_among};
 pub use doorway::Doorway;
 pub use error::CredentialsError;
 pub use metadata_secrets::{
-    Leak, earlier_metadata_secrets, earlier_root_secrets, metadata_secrets, root_secrets,
+    Leak, earlier_metadata_secrets, earlier_root_secrets, issuers_root_secret, metadata_secrets, root_secrets,
 };
 pub use revocation::Revocations;
 pub use secured::secure;

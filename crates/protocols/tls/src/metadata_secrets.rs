@@ -163,6 +163,12 @@ pub fn earlier_root_secrets(credentials: &Credentials) -> impl Fn(u64) -> Vec<Ve
     move |second| past.iter().filter_map(|&tree| root_secret_in(tree, second)).collect()
 }
 
+/// Returns that one of the [`earlier_root_secrets`] which is of the issuing authority. Its predecessors' trees are whole.
+pub fn issuers_root_secret(credentials: &Credentials, second: u64) -> Option<Vec<u8>> {
+    let past = sections_of(&credentials.key, PAST).filter_map(|it| Subtree::from_bytes(&it));
+    past.filter(|tree| !tree.is_whole()).find_map(|tree| root_secret_in(tree, second))
+}
+
 fn root_secret_in(tree: Subtree, second: u64) -> Option<Vec<u8>> {
     let secret = tree.secret_at(second.checked_mul(MICROSECONDS_PER_SECOND)?)?;
     Some(ranked(second, derive(&secret, DATED_ROOT.as_bytes())))

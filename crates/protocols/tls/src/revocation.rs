@@ -61,7 +61,7 @@ impl Revocations {
         !self.signed_by(authorities).is_empty()
     }
 
-    pub(crate) fn serials(&self) -> &BTreeSet<Vec<u8>> {
+    pub fn serials(&self) -> &BTreeSet<Vec<u8>> {
         &self.serials
     }
 

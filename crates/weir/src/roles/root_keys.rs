@@ -2,8 +2,12 @@
 //!
 //! The last kind is saved beside the metadata's secrets. So no change of credentials can lock a controller out, even to those
 //! of an unrelated authority. An operator's key is never saved, so that destroying it is in the operator's hands.
+//!
+//! Each dated key of an authority replaces one that has leaked. So a controller wants the latest that it has been issued or has
+//! found in use, even if its present credentials come from a copy of the authority that does not know of it.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -12,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use weir_controller::RootKeys;
 use weir_core::CellId;
-use weir_format::protection::RootKey;
+use weir_format::protection::{KeyId, RootKey};
 use weir_host::Host;
 
 use super::CredentialPaths;
@@ -27,7 +31,8 @@ const REFRESH_EVERY: Duration = Duration::from_secs(1);
 struct Sources {
     operators_file: PathBuf,
     kept_file: PathBuf,
-    /// These are the secrets of all credentials so far, and `saved` of them are in the kept file.
+    /// These are the secrets of all credentials so far, and `saved` of them are in the kept file. An authority's dated
+    /// ones come just before its first, with the latest first.
     kept: Vec<Vec<u8>>,
     saved: usize,
     /// A file that vanishes, as with a failed mount, must not put the cell back under the authority's key.
@@ -73,21 +78,44 @@ pub fn start(host: &Host, paths: Option<&CredentialPaths>, cell: CellId) -> Resu
     Ok(keys)
 }
 
-/// Returns the secrets that the controller has been issued.
+/// Returns the secrets that the controller has been issued, behind the same authority's that it has found in use.
 fn take_in_credentials(host: &Host, keys: &mut RootKeys) -> Vec<Vec<u8>> {
     let Some(credentials) = host.tls().map(|tls| tls.credentials()) else { return Vec::new() };
     let earlier = weir_tls::earlier_root_secrets(&credentials);
     keys.set_earlier(move |second| earlier(second).iter().map(|secret| key_of(secret)).collect());
-    weir_tls::root_secrets(&credentials)
+    let secret_of = |&id: &KeyId| {
+        weir_tls::issuers_root_secret(&credentials, id.second_if_dated()).filter(|it| key_of(it).id() == id)
+    };
+    keys.found().iter().filter_map(secret_of).chain(weir_tls::root_secrets(&credentials)).collect()
+}
+
+/// Returns all secrets in the order of [`Sources::kept`], beginning with the authorities of the `issued`.
+fn merged(issued: &[Vec<u8>], kept: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut authorities = Vec::<(&Vec<u8>, BTreeSet<&Vec<u8>>)>::new();
+    for secrets in [issued, kept].into_iter().flat_map(|all| all.split_inclusive(|it| dated(it).is_none())) {
+        let Some((first, dated)) = secrets.split_last() else { continue };
+        match authorities.iter_mut().find(|(known, _)| *known == first) {
+            Some((_, known)) => known.extend(dated),
+            None => authorities.push((first, dated.iter().collect())),
+        }
+    }
+    authorities
+        .into_iter()
+        .flat_map(|(first, dated)| dated.into_iter().rev().chain([first]))
+        .cloned()
+        .collect()
 }
 
 /// An authority's secret has 32 bytes, and a dated one has its second before those.
+fn dated(secret: &[u8]) -> Option<(u64, &[u8])> {
+    let (second, material) = secret.split_first_chunk()?;
+    (material.len() == 32).then_some((u64::from_be_bytes(*second), material))
+}
+
 fn key_of(secret: &[u8]) -> RootKey {
-    match secret.split_first_chunk() {
-        Some((second, material)) if material.len() == 32 => {
-            RootKey::dated(u64::from_be_bytes(*second), material)
-        }
-        _ => RootKey::derived_from(secret),
+    match dated(secret) {
+        Some((second, material)) => RootKey::dated(second, material),
+        None => RootKey::derived_from(secret),
     }
 }
 
@@ -113,8 +141,7 @@ impl Sources {
 
     /// Nothing is `given` if the operator's file is unusable. The controller then wants no key, which prevents any change.
     fn supply(&mut self, keys: &mut RootKeys, issued: Vec<Vec<u8>>, given: Option<Given>) {
-        let earlier = Vec::from_iter(self.kept.iter().filter(|it| !issued.contains(it)).cloned());
-        self.kept = [issued, earlier].concat();
+        self.kept = merged(&issued, &self.kept);
         let of_authorities = Vec::from_iter(self.kept.iter().map(|secret| key_of(secret)));
         let all = match &given {
             Some(Given { keys, wants_own_key: true }) => [&keys[..], &of_authorities].concat(),
@@ -158,6 +185,18 @@ fn parse(text: &str) -> Result<Given> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_authority_s_latest_key_comes_first_until_another_authority_issues_the_credentials() {
+        let (first, successors) = (vec![1; 32], vec![2; 32]);
+        let [early, late] =
+            [(255_u64, 9), (256, 8)].map(|(at, it)| [&at.to_be_bytes()[..], &[it; 32]].concat());
+        let kept = merged(&[early.clone(), first.clone()], &[late.clone(), first.clone()]);
+        assert_eq!(kept, [late, early, first.clone()]);
+        let succeeded = merged(&[successors.clone(), first.clone()], &kept);
+        assert_eq!(succeeded, [vec![successors], kept.clone()].concat());
+        assert_eq!(merged(&[first], &succeeded)[..3], kept);
+    }
 
     #[test]
     fn the_operators_file_is_taken_whole_or_not_at_all() {

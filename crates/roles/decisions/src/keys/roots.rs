@@ -17,6 +17,8 @@ pub struct RootKeys {
     withholds_dated: bool,
     known: BTreeMap<KeyId, RootKey>,
     earlier: Option<Arc<EarlierKeys>>,
+    /// The earlier keys that the records have needed.
+    found: Vec<KeyId>,
 }
 
 /// Returns the dated keys of a second that is over, with one for each authority that the controller's credentials follow from.
@@ -61,6 +63,10 @@ impl RootKeys {
         self.earlier = Some(Arc::new(earlier));
     }
 
+    pub fn found(&self) -> &[KeyId] {
+        &self.found
+    }
+
     /// Takes another's list, and forgets no key for it.
     pub(super) fn follow(&mut self, other: &Self) {
         if self.list != other.list {
@@ -71,9 +77,15 @@ impl RootKeys {
 
     /// Returns whether the key is at hand now.
     pub(super) fn find(&mut self, id: KeyId) -> bool {
-        if !self.known.contains_key(&id) {
-            let earlier = self.earlier.iter().flat_map(|earlier| earlier(id.second_if_dated()));
-            self.known.extend(earlier.filter(|key| key.id() == id).map(|key| (id, key)));
+        if !self.known.contains_key(&id)
+            && let Some(earlier) = &self.earlier
+            && let Some(key) = earlier(id.second_if_dated()).into_iter().find(|key| key.id() == id)
+        {
+            self.known.insert(id, key);
+            self.found.push(id);
+            // It may have replaced the wanted key after a leak, so none is wanted until the next list.
+            self.given.wanted = None;
+            self.list_usable();
         }
         self.known.contains_key(&id)
     }

@@ -101,6 +101,42 @@ fn revoking_a_controller_replaces_the_root_key_and_the_first_day_s_copy_of_the_a
     cluster.ensure_running();
     cluster.run("metadata recover");
     cluster.verify("g0", "disk");
+    assert_eq!(await_root_key_after(&cluster, &Value::Null), key, "the cell is back under a leaked key");
+}
+
+#[test]
+fn no_copy_of_the_authority_brings_back_a_root_key_that_a_revoked_controller_knows() {
+    let cluster = start("");
+    let [authority, own] = ["ca", "c0"].map(|it| home(&cluster, it));
+    let (mut keys, mut copies) = (vec![await_root_key_after(&cluster, &Value::Null)], Vec::new());
+    for name in ["c8", "c9"] {
+        cluster.issue("controller", name);
+        let copy = home(&cluster, &format!("before-{name}"));
+        succeed(std::process::Command::new("cp").arg("-a").args([&authority, &copy]));
+        copies.push(copy);
+        succeed(cluster.command(&format!("ca revoke controller {name} --yes --ca")).arg(&authority));
+        renew(&cluster, "c0");
+        keys.push(await_root_key_after(&cluster, keys.last().unwrap()));
+    }
+    let renew_from = |copy| {
+        succeed(cluster.command("ca issue controller c0 --renew --ca").arg(copy).arg("--out").arg(&own));
+    };
+    for (copy, forgets) in copies.iter().zip([false, true]) {
+        cluster.run("down");
+        fs::remove_file(own.join("ca-crl.pem")).unwrap();
+        renew_from(copy);
+        if forgets {
+            forget_kept_secrets(&cluster);
+        }
+        cluster.ensure_running();
+        assert_eq!(await_root_key_after(&cluster, &Value::Null), keys[2], "it is back under a leaked key");
+    }
+
+    // The list tells a copy of the revocation, which the cell may not have heard of yet.
+    fs::copy(authority.join("ca-crl.pem"), copies[1].join("ca-crl.pem")).unwrap();
+    renew_from(&copies[1]);
+    assert!(!keys.contains(&await_root_key_after(&cluster, &keys[2])));
+    cluster.verify("g0", "disk");
 }
 
 #[test]
