@@ -469,6 +469,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Status did not name a disk that lacked a path](bugs/missing-path-went-unnoticed.md)
 - [Overwrites stopped while the machine with most nodes was away](bugs/most-nodes-on-one-machine.md)
 - [A move built on a damaged template, and deleted the sound original](bugs/move-built-on-lost-blocks.md)
+- [A move dragged a deleted snapshot along](bugs/move-drags-a-deleted-snapshot.md)
 - [A move deleted a schedule's oldest snapshot early](bugs/move-made-schedules-due.md)
 - [A move gave up its original for a copy on nodes that had just died](bugs/move-trusted-nodes-that-had-just-died.md)
 - [The move of a clone aborted the leader every 16 minutes](bugs/moved-clone-aborted-the-leader.md)

@@ -87,6 +87,23 @@ fn clones_of_a_deleted_snapshot_still_share_it_after_their_moves() {
 }
 
 #[test]
+fn a_clone_that_has_overwritten_a_deleted_snapshot_moves_without_it() {
+    let site = two_cells();
+    let golden = written(&site, "golden");
+    fill(&site, &golden, 5);
+    site.cluster.world.run_for(10 * SECOND);
+    let one_volume_bytes = used_bytes(&site, 0);
+    let clones = site.clones_of(&golden, &["a", "b"]);
+    site.cluster.wait("a deletion", site.client.ensure_snapshot_deleted(&"golden@v1".into(), false)).unwrap();
+    fill(&site, &clones[0], 5);
+    move_to(&site, "a", SECOND_CELL);
+    site.cluster.world.run_for(10 * SECOND);
+    let arrived_bytes = used_bytes(&site, 1);
+    assert!(arrived_bytes < one_volume_bytes * 3 / 2, "{arrived_bytes} have arrived for {one_volume_bytes}");
+    site.check_holds(&clones[0]);
+}
+
+#[test]
 fn a_mirror_s_snapshot_that_a_drill_s_move_has_held_is_deleted_afterwards() {
     let shape = |cells| Shape { cells, movers: 1, ..Shape::roomy(4 * cells) };
     let sites = Pair::sites(0, [shape(1), shape(2)]);

@@ -207,11 +207,15 @@ impl ControllerState {
             })
         };
         let unready = || refusal!(Busy, "the volume's older snapshots have yet to get their identities");
+        let inherited_bytes = self.volumes[all[0]].record.holding.inherited_bytes;
         let ancestors = ancestry(carried[0]).filter(|it| !all.contains(it)).filter_map(|it| {
             let is_lent = self.check_allows(it, Action::Lend).is_ok() && !self.belongs_to_departed(it);
-            let original = self.original(it).filter(|_| is_lent);
+            let original = self.original(it).filter(|_| is_lent && !self.is_a_burden(it, inherited_bytes));
             Some((*self.volumes[it].record.identity.get()?, original))
         });
+        let template_bytes = ancestry(carried[0])
+            .filter(|&it| !self.is_a_burden(it, inherited_bytes))
+            .find_map(|it| self.bytes_of_deleted_template(it));
         let former_ids =
             [record.lasting_id()].into_iter().chain(record.former_ids.get().into_iter().flatten().copied());
         Ok(Manifest {
@@ -225,7 +229,7 @@ impl ControllerState {
             ancestors: ancestors.take(MAX_ANCESTORS).collect(),
             snapshots: carried.iter().enumerate().map(carry).collect::<Option<_>>().ok_or_else(unready)?,
             own_bytes: all.iter().map(|&it| self.volumes[it].record.holding.kept_bytes).sum(),
-            inherited_bytes: self.volumes[all[0]].record.holding.inherited_bytes,
+            inherited_bytes: template_bytes.unwrap_or(0).max(inherited_bytes),
         })
     }
 

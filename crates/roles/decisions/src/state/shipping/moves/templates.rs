@@ -150,6 +150,26 @@ impl ControllerState {
         Ok(())
     }
 
+    fn is_deleted_template(&self, id: VolumeId) -> bool {
+        let record = &self.volumes[id].record;
+        record.info.name.split_once('@').is_some_and(|(holder, own_name)| {
+            own_name == LENT && self.holders().any(|it| it.info.name == holder)
+        })
+    }
+
+    /// Returns how much the other cell would get, if the snapshot is one that has been deleted and is lent.
+    pub(super) fn bytes_of_deleted_template(&self, id: VolumeId) -> Option<u64> {
+        let holding = &self.volumes[id].record.holding;
+        self.is_deleted_template(id).then(|| holding.kept_bytes.saturating_add(holding.inherited_bytes))
+    }
+
+    /// Whether this is a deleted snapshot without which a volume is better copied: it may have lost blocks, or the volume has
+    /// replaced over a quarter of it.
+    pub(super) fn is_a_burden(&self, id: VolumeId, inherited_bytes: u64) -> bool {
+        self.bytes_of_deleted_template(id)
+            .is_some_and(|bytes| inherited_bytes < bytes / 4 * 3 || self.wholeness_of(id) != Wholeness::Whole)
+    }
+
     /// Deletes the copies of templates from which no volume comes any more, and hides those that have been lent.
     pub(super) fn sweep_templates(&mut self) {
         let now = self.cx.now;
@@ -163,9 +183,7 @@ impl ControllerState {
         let is_needless = |&head: &VolumeId| {
             let (all, tree) = (self.renamed_with(head), self.versions.tree());
             let has_clones = all.iter().any(|&it| tree.children(it).any(|child| !all.contains(&child)));
-            let is_lent = all
-                .iter()
-                .any(|&it| self.volumes[it].record.info.name.split_once('@').is_some_and(|it| it.1 == LENT));
+            let is_lent = all.iter().any(|&it| self.is_deleted_template(it));
             (is_lent || !has_clones) && all.iter().all(|&it| self.check_may_go(it).is_ok())
         };
         for head in Vec::from_iter(self.holders().map(|it| it.info.id).filter(is_needless)) {
