@@ -30,7 +30,7 @@ A mover asks its gateway for its name every 5 s. While that fails, it names no g
 | One queue, with a time limit on each place | A slow link needs its places for minutes |
 | **A lane may take more only while it has no more than is left** | Chosen. Switches share their buffers by the same rule |
 
-So a lone lane has half, and five that hang all at once are needed to stop a sixth, until they time out. Within a lane, shipments take turns for memory and for the pace. A section without changes takes no memory.
+So a lone lane has half, and five that hang all at once are needed to stop a sixth, until they time out. All lanes of one target together [leave a quarter](bugs/one-slow-target-took-all-memory.md). Within a lane, shipments take turns for memory and for the pace. A section without changes takes no memory.
 Guests and the surveys of imports have budgets of their own. A guest's read may need a survey, so one budget for all would let it wait for itself.
 
 A hydration whose gateway takes nothing gives back its memory and its turn, and offers one chunk every few seconds. That covers a full cell, an outage of the controllers and a gateway that is short of memory.

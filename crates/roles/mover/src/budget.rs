@@ -1,7 +1,8 @@
 //! Shares out a mover's memory, so that no shipment that hangs or crawls can keep the others from theirs.
 //!
 //! A lane may take more only while it has no more than is left. So one has half by itself, busy ones come to equal parts, and
-//! each that hangs leaves half of the rest. Within a lane, shipments take turns.
+//! each that hangs leaves half of the rest. Within a lane, shipments take turns. One peer may have any number of lanes, so all
+//! of those together leave a quarter.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,9 +13,17 @@ use weir_host::Signal;
 
 /// A shipment that has nothing may go beyond its lane's part, by no more than one part in this many of what is left.
 const SMALL_PART: u64 = 8;
+/// The lanes of one peer may have this many times what is left. With less, one cell that hangs would stop the peer's others.
+const PEER_TIMES: u64 = 3;
 
-/// The shipments of one cell and one kind that depend on one target, remote or server.
-pub type Lane = Rc<str>;
+/// The shipments of one cell and one kind that depend on one peer.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lane {
+    pub cell: u64,
+    pub kind: &'static str,
+    /// A target, a remote or a server. It is empty for a copy within the cluster.
+    pub peer: Rc<str>,
+}
 
 pub struct Budget {
     free_bytes: Cell<u64>,
@@ -64,8 +73,13 @@ impl Budget {
         let (mut lanes, mut full) = (self.bytes_by_lane.borrow_mut(), BTreeSet::new());
         self.waiting.borrow_mut().retain(|it| {
             let (bytes, of_lane) = (it.wanted_bytes.get(), lanes.get(&it.lane).copied().unwrap_or(0));
+            let same_peer =
+                lanes.iter().filter(|(lane, _)| !lane.peer.is_empty() && lane.peer == it.lane.peer);
+            let of_peer: u64 = same_peer.map(|(_, held)| held).sum();
             let left = self.free_bytes.get().checked_sub(bytes).filter(|&left| {
-                (of_lane == 0 || of_lane + bytes <= left) && !full.contains(&it.lane)
+                (of_lane == 0 || of_lane + bytes <= left)
+                    && (of_peer == 0 || of_peer + bytes <= PEER_TIMES * left)
+                    && !full.contains(&it.lane)
                     || it.held_bytes.get() == 0 && bytes * SMALL_PART <= left
             });
             let Some(left) = left else {
@@ -123,6 +137,10 @@ mod tests {
 
     use super::*;
 
+    fn lane(cell: u64, peer: &str) -> Lane {
+        Lane { cell, kind: "backup", peer: peer.into() }
+    }
+
     fn take_all(share: &Share, bytes: u64) -> Vec<Place<'_>> {
         std::iter::from_fn(|| share.take(bytes).now_or_never()).collect()
     }
@@ -130,7 +148,7 @@ mod tests {
     #[test]
     fn each_lane_that_hangs_leaves_half_of_the_rest_and_all_comes_back() {
         let budget = Budget::new(256);
-        let shares = ["a", "b", "c", "d", "e"].map(|it| budget.share(&it.into()));
+        let shares = ["a", "b", "c", "d", "e"].map(|it| budget.share(&lane(0, it)));
         let places = shares.each_ref().map(|it| take_all(it, 16));
         assert_eq!(places.each_ref().map(Vec::len), [8, 4, 2, 1, 1]);
         drop(places);
@@ -138,9 +156,19 @@ mod tests {
     }
 
     #[test]
+    fn one_peer_leaves_room_for_others_however_many_cells_use_it() {
+        let budget = Budget::new(256);
+        let lanes =
+            [0, 1, 2, 3, 4].map(|it| lane(it, "slow")).into_iter().chain([lane(0, "sound"), lane(0, "")]);
+        let shares = Vec::from_iter(lanes.map(|it| budget.share(&it)));
+        let places = Vec::from_iter(shares.iter().map(|it| take_all(it, 16)));
+        assert_eq!(Vec::from_iter(places.iter().map(Vec::len)), [8, 4, 0, 0, 0, 2, 1]);
+    }
+
+    #[test]
     fn the_shipments_of_a_lane_take_turns_and_a_small_one_waits_for_none() {
         let budget = Budget::new(256);
-        let [long, later, small] = [(); 3].map(|()| budget.share(&"a".into()));
+        let [long, later, small] = [(); 3].map(|()| budget.share(&lane(0, "a")));
         let mut places = take_all(&long, 16);
         let mut requests = [&long, &long, &later].map(|it| Box::pin(it.take(16)));
         assert!(requests.iter_mut().all(|it| it.now_or_never().is_none()));

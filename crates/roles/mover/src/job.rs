@@ -55,7 +55,7 @@ impl Job {
                 Source::Foreign(it) => ("hydration", server_of(&it.url)),
             },
         };
-        let lane = Lane::from(format!("{cell} {kind} {peer}"));
+        let lane = Lane { cell, kind, peer: peer.into() };
         // A backup may read a section's earlier layers, however little has changed.
         let least_bytes = if let Work::Bucket(..) = work { SECTION_BYTES } else { LEAST_BYTES };
         let (memory, progress) = (mover.for_sections.share(&lane), Progress::default());

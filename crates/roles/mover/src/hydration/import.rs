@@ -23,7 +23,7 @@ use super::containers::check_is_raw;
 use super::digests::{self, ZEROS};
 use super::foreign::{Disk, For};
 use super::owner::{CHUNKS_PER_SECTION, chunks_in, numbers_of};
-use crate::budget::Share;
+use crate::budget::{Lane, Share};
 use crate::copy::Source;
 use crate::mover::{Mover, Result};
 use crate::section::{BLOCK_BYTES, Blocks, Parcel, blocks_in};
@@ -89,7 +89,7 @@ impl<'a> Import<'a> {
         let recognized_at = Mutex::new(known.is_none().then_some(1));
         let known = RefCell::new(known.cloned().unwrap_or(Contents { samples, ..Contents::default() }));
         Ok(Self {
-            memory: mover.for_surveys.share(&server_of(&disk.url).into()),
+            memory: mover.for_surveys.share(&Lane { peer: server_of(&disk.url).into(), ..Lane::default() }),
             disk,
             known,
             chunks: RefCell::default(),
