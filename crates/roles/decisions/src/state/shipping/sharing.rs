@@ -85,23 +85,35 @@ impl ControllerState {
             )));
         }
         let own = &self.shipping.records[&id];
-        let (mut making, mut sibling) = (None, None);
+        let (mut making, mut siblings, mut in_vain, mut has_tried) = (None, Vec::new(), Vec::new(), false);
         for (&other, record) in self.shipping.records.iter().filter(|(_, it)| it.target == own.target) {
             match restore_of(record).filter(|it| it.0.place.family == backup.place.family) {
+                Some((it, _, Some(Sharing::MakesTemplate(with)))) if self.has_come_to_nothing(other) => {
+                    has_tried |= it.name == backup.name;
+                    in_vain.push(&with.name);
+                }
+                Some(_) if self.has_come_to_nothing(other) => {}
                 Some((_, Some(holder), Some(Sharing::MakesTemplate(_)))) if fits(holder) => {
                     making = Some((other, holder))
                 }
                 Some((it, _, Some(_))) if volume_name_of(&it.name) != volume_name_of(&backup.name) => {
-                    sibling = Some(it)
+                    siblings.push(it)
                 }
                 _ => {}
             }
         }
+        // Either backup may have spoilt a template. So neither takes the same part in another, and later restores try others.
+        let sibling = siblings.into_iter().rfind(|it| !has_tried && !in_vain.contains(&&it.name));
         match (making, sibling.cloned()) {
             (Some((making, holder)), _) => self.go_on_making(making, holder, &own_name).map(|()| None),
             (None, Some(sibling)) => self.begin_template(id, backup, sibling, settings).map(|()| None),
             (None, None) => Ok(Some((head, Sharing::Nothing))),
         }
+    }
+
+    fn has_come_to_nothing(&self, id: ShipmentId) -> bool {
+        matches!(self.shipping.records[&id].end, Some(Err(_)))
+            || self.shipping.under_way.contains_key(&id) && self.long_stall_of(id).is_some()
     }
 
     fn begin_template(

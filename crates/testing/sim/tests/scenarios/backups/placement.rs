@@ -6,7 +6,7 @@ use weir_commands::admin::{GetStatus, ListVolumes};
 use weir_commands::shipments::{ListTargets, RemoveTarget};
 use weir_core::CellId;
 use weir_sim::Machine::{Controller, Directory, Mover};
-use weir_sim::backups::{Disk, Site};
+use weir_sim::backups::{Disk, Made, Site};
 use weir_sim::{Cluster, Shape};
 use weir_wire::types::NodeState;
 
@@ -143,6 +143,49 @@ fn restored_clones_that_share_a_template_each_hold_their_own_backup_and_the_temp
         made.iter().zip(names).for_each(|(it, name)| site.check_and_delete(name, it));
         cluster.wait_until("the template to go", || !has_template());
     }
+}
+
+fn templates(site: &Site) -> usize {
+    let records = site.cluster.records_of(0).unwrap();
+    records.volumes.values().filter(|it| it.is_listed && it.info.name.contains("@family-")).count()
+}
+
+fn backups_of_clones(seed: u64) -> (Site, Vec<Made>) {
+    let site = Site::new(seed, Shape { movers: 1, ..Shape::roomy(5) });
+    let golden = site.create("golden", 4 * MIB);
+    write(&site, &golden, 0, MIB);
+    let clones = site.clones_of(&golden, &["a", "b", "c", "d"]);
+    clones.iter().for_each(|it| site.scribble(it, 2));
+    let made = Vec::from_iter(clones.iter().map(|it| back_up(&site, it)));
+    (site, made)
+}
+
+#[test]
+fn restored_clones_share_a_template_although_the_backup_of_the_first_has_been_deleted() {
+    for seed in 0..4 {
+        let (site, made) = backups_of_clones(seed);
+        site.cluster.wait("a restore", site.restore(&made[0], "w"));
+        site.cluster.wait("a deletion", site.delete(&made[0]));
+        let later = || made[1..].iter().zip(["x", "y", "z"]);
+        let restores = later().map(|(it, name)| site.restore(it, name));
+        site.cluster.wait("the restores", futures::future::join_all(restores));
+        assert_eq!(templates(&site), 1);
+        later().for_each(|(it, name)| site.check_and_delete(name, it));
+    }
+}
+
+#[test]
+fn no_restore_depends_on_a_backup_whose_own_restore_has_been_cancelled() {
+    let (site, made) = backups_of_clones(0);
+    let Site { cluster, client } = &site;
+    cluster.bucket.slow_down(SECOND);
+    let restore = Site::restoring(&made[0].name, "w");
+    let started = cluster.wait("a start", client.restore_backup(&client.new_request(), restore)).unwrap();
+    cluster.wait_until("a mover to have it", || super::look_at(&site, &started).mover.is_some());
+    cluster.wait("a cancellation", client.cancel_shipment(started.id)).unwrap();
+    cluster.wait("a restore", site.restore(&made[1], "x"));
+    assert_eq!(templates(&site), 0);
+    site.check_and_delete("x", &made[1]);
 }
 
 #[test]
