@@ -170,6 +170,8 @@ fn a_guest_is_not_said_to_wait_when_the_target_of_its_migration_dies() {
         let status = cluster
             .await_status("it is named", |it| named(it, "migration_gateway_missing", "gateways") == ["g1"]);
         assert!(!status["warnings"].to_string().contains("--force"), "{}", status["warnings"]);
+        // An abort is refused if the target has died with its gateway.
+        assert!(!status["warnings"].to_string().contains("--abort-migration"), "{}", status["warnings"]);
     });
 }
 

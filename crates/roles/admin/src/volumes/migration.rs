@@ -58,7 +58,8 @@ pub async fn to_abort(
         let why = refusal!(
             MigrationUnclear,
             "the migration of '{name}' to {gateway} is not aborted: it has not been named, and the guest may \
-             be running there. If it is not, run `weir volume detach {name} --abort-migration --attachment {id}`"
+             be running there. If it is not, run `weir volume detach {name} --abort-migration --attachment {id}`. \
+             If the target has been killed, leave out `--abort-migration`"
         );
         return Err(why.volume(name));
     }

@@ -72,8 +72,8 @@ impl ControllerState {
             warning!(
                 MigrationGatewayMissing,
                 "Gateway {gateways} is not running or has no lease, and is one end of a migration of {volumes}. The other \
-                 end has a client. If the guest runs at the source, give `weir volume detach --abort-migration --attachment URI`, and if it \
-                 runs at the target, `--complete-migration`."
+                 end has a client. If the guest runs at the source, give `weir volume detach` with `--attachment` and the \
+                 target's URI, and if it runs at the target, with `--complete-migration`."
             )
         });
         let unconnected = warn(unconnected, |gateways, volumes| {
