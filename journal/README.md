@@ -305,6 +305,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One dead link kept a store from being recovered](bugs/dead-link-stops-a-recovery.md)
 - [With one silent name server, nothing could make a new connection (H8)](bugs/dead-name-server.md)
 - [Reads that were only delayed were decoded, which delayed them more](bugs/delay-was-decoded.md)
+- [A former tenant saw its deleted snapshot again](bugs/deleted-snapshot-was-listed-again.md)
 - [A deleted volume went on taking writes](bugs/deleted-volume-served-on.md)
 - [A volume that was deleted as its move began came back closed for good](bugs/deleted-while-closing.md)
 - [Deleting one backup destroyed another, after one failed `stat`, one 404 or a list that lagged](bugs/deletion-destroyed-another-backup.md)
@@ -470,6 +471,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Overwrites stopped while the machine with most nodes was away](bugs/most-nodes-on-one-machine.md)
 - [A move built on a damaged template, and deleted the sound original](bugs/move-built-on-lost-blocks.md)
 - [A move dragged a deleted snapshot along](bugs/move-drags-a-deleted-snapshot.md)
+- [A move failed whenever the copy of its template did](bugs/move-failed-with-its-template.md)
 - [A move deleted a schedule's oldest snapshot early](bugs/move-made-schedules-due.md)
 - [A move gave up its original for a copy on nodes that had just died](bugs/move-trusted-nodes-that-had-just-died.md)
 - [The move of a clone aborted the leader every 16 minutes](bugs/moved-clone-aborted-the-leader.md)
@@ -506,6 +508,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [An abandoned write landed if its client went back to an older connection (W2)](bugs/older-connection.md)
 - [One seed judged a boot storm, which exceeds its limit at one seed in nine](bugs/one-seed-judged-a-boot-storm.md)
 - [One seed judged the reads of a flood, which vary tenfold between seeds](bugs/one-seed-judged-the-reads-of-a-flood.md)
+- [One slow target took all of a mover's memory](bugs/one-slow-target-took-all-memory.md)
 - [One tenant takes every connection of a gateway](bugs/one-tenant-takes-every-connection.md)
 - [One token could be given to two volumes](bugs/one-token-on-two-volumes.md)
 - [After a lost store and a late mount, `go-on` had to be given twice](bugs/one-word-is-not-enough.md)
@@ -591,6 +594,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
+- [Restores depended on a sibling's backup](bugs/restores-depended-on-a-sibling.md)
 - [A retired cell stopped tenants in all others](bugs/retired-cell-stops-tenants.md)
 - [A returned disk names tenants](bugs/returned-disks-name-tenants.md)
 - [Nodes that returned after a repair stopped all overwrites](bugs/returned-nodes-stop-overwrites.md)
@@ -653,6 +657,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A stalled backup stored its packs again at each try](bugs/stalled-backup-fills-its-target.md)
 - [A standby passed for the disk that had got its source's name](bugs/standby-under-another-disks-name.md)
 - [A standby that had lost blocks showed a lag of a second, and was promoted](bugs/standby-with-lost-blocks.md)
+- [Status advised an abort that was refused](bugs/status-advised-a-refused-abort.md)
 - [Status missed two kinds of damaged backup](bugs/status-misses-damaged-backups.md)
 - [The manual's steps for a new machine and a second site stopped halfway](bugs/steps-that-stop-halfway.md)
 - [A gateway that was stopping said that a volume did not exist](bugs/stopping-gateway-denies-volumes.md)

@@ -11,4 +11,4 @@ A clone that had overwritten all of a damaged, deleted template could not be mov
 
 **The cost.** Clones that have each replaced over a quarter of a deleted template no longer share it after their moves. A cell that has room for the volume, but not for the rest of its template, refuses it.
 
-**The test** is `a_clone_that_has_overwritten_a_deleted_snapshot_moves_without_it`. The damaged template has no test of its own.
+**The test** is `a_clone_that_has_overwritten_a_deleted_snapshot_moves_without_it`. `a_whole_clone_moves_although_its_template_has_lost_blocks` has the damaged template.

@@ -104,6 +104,27 @@ fn a_clone_that_has_overwritten_a_deleted_snapshot_moves_without_it() {
 }
 
 #[test]
+fn a_move_does_not_list_a_deleted_snapshot_of_another_tenant() {
+    let site = two_cells();
+    let (Site { cluster, client }, golden) = (&site, written(&site, "golden"));
+    let give = |name: &str, tenant: &str| {
+        cluster.wait("a tenant", client.set_tenant(&name.into(), Some(tenant.into()))).unwrap();
+    };
+    give("golden", "former");
+    let clone = site.clones_of(&golden, &["clone"]).remove(0);
+    cluster.wait("a deletion", client.ensure_snapshot_deleted(&"golden@v1".into(), false)).unwrap();
+    ["golden", "clone"].into_iter().for_each(|it| give(it, "next"));
+    cluster.process(Mover(0)).pause();
+    start(&site, "clone");
+    cluster.wait_until("the last snapshot", || site.moves_in(0) == [Stage::Offered]);
+    let records = cluster.records_of(0).unwrap();
+    assert!(!records.volumes.values().any(|it| it.is_listed && it.info.tenant.as_deref() == Some("former")));
+    cluster.process(Mover(0)).resume();
+    site.await_end_of_moves();
+    site.check_holds(&clone);
+}
+
+#[test]
 fn a_mirror_s_snapshot_that_a_drill_s_move_has_held_is_deleted_afterwards() {
     let shape = |cells| Shape { cells, movers: 1, ..Shape::roomy(4 * cells) };
     let sites = Pair::sites(0, [shape(1), shape(2)]);

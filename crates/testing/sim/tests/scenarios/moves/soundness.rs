@@ -178,3 +178,27 @@ fn a_move_whose_copy_loses_its_map_on_the_way_fails_and_opens_the_volume() {
     write(&site, &disk);
     site.check_holds(&disk);
 }
+
+#[test]
+fn a_whole_clone_moves_although_its_template_has_lost_blocks() {
+    for is_deleted in [true, false] {
+        let site = Site::new(0, Shape { cells: 2, movers: 1, ..Shape::of_mebibytes(&[64; 14]) });
+        let (Site { cluster, client }, golden) =
+            (&site, site.create_in(Some(FIRST), "golden", 16 * MIB, false));
+        set_policy(&site, "golden", 2, "none");
+        fill(&site, &golden, 12);
+        let clone = site.clones_of(&golden, &["clone"]).remove(0);
+        let footings = cluster.footings_of(FIRST, "golden");
+        let has_map = |nodes: &[usize]| {
+            footings.iter().any(|it| !it.is_large && it.nodes.iter().all(|node| nodes.contains(node)))
+        };
+        cluster.lose(&footings.iter().find(|it| it.is_large && !has_map(&it.nodes)).unwrap().nodes);
+        if is_deleted {
+            cluster.wait("a deletion", client.ensure_snapshot_deleted(&"golden@v1".into(), false)).unwrap();
+        }
+        fill(&site, &clone, 12);
+        cluster.world.run_for(30 * SECOND);
+        move_to(&site, "clone", SECOND_CELL);
+        site.check_holds(&clone);
+    }
+}

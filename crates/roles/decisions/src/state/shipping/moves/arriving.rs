@@ -12,16 +12,22 @@ use weir_commands::volumes::{ClosedFor, CreateVolumes, ReserveSpace};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::templates::Start;
 use super::{ControllerState, MAX_MOVES};
 use crate::membership::Node;
 use crate::ownership::Action;
 use crate::records::{Closed, Contents, Manifest, MoveRecord};
+use crate::state::shipping::CANCELLED;
 use crate::state::shipping::copies::CopyOrder;
 
 pub(super) const HOLD: &str = "(move here)";
+
+/// Whether a volume may yet be copied by itself, after the copy of its template has failed so.
+fn is_the_template_s_fault(why: &AdminError) -> bool {
+    !why.class.is_worth_retrying() && why.code != ErrorCode::NoSpace && why.message != CANCELLED
+}
 
 impl ControllerState {
     pub(super) fn begin_arrival(
@@ -142,7 +148,13 @@ impl ControllerState {
             if own.is_some() {
                 self.forget_shipment(shipment);
             }
-            outcome?;
+            match outcome {
+                Err(why) if own.is_none() && is_the_template_s_fault(&why) => self.change_move(id, |it| {
+                    let ancestors = it.manifest.iter_mut().flat_map(|it| &mut it.ancestors);
+                    ancestors.for_each(|(_, original)| *original = None);
+                }),
+                outcome => outcome?,
+            }
         }
         let record = &self.shipping.moves.records[&id];
         let (manifest, nth) = (record.manifest()?, record.made.len());

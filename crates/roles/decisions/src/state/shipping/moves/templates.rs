@@ -143,6 +143,10 @@ impl ControllerState {
             return Ok(());
         };
         let info = &self.volumes[head].record.info;
+        // It keeps its tenant, against whose quota it counts, and a former one is not to see it again.
+        if self.volumes[id].record.info.tenant.as_ref().is_some_and(|it| Some(it) != info.tenant.as_ref()) {
+            return Ok(());
+        }
         let holder =
             self.new_holder(gate, self.volumes[id].record.info.size_bytes, settings_of_template(info))?;
         let name = format!("{}@{LENT}", self.volumes[holder].record.info.name);
