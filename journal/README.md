@@ -324,6 +324,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A cell that was down stopped a node's disks in other cells](bugs/down-cell-stops-other-disks.md)
 - [After a restore, a drain never ended (M14, P22)](bugs/drain-after-restore.md)
 - [A drain said to erase a node that had data](bugs/drain-believes-an-old-store.md)
+- [A drain copies each Kubernetes snapshot whole](bugs/drain-copies-kubernetes-snapshots-whole.md)
 - [A drain counted nodes in doubt as room](bugs/drain-counts-doubted.md)
 - [New data took reserved room while a node was draining](bugs/drain-frees-no-room.md)
 - [Draining a cell paged](bugs/drain-of-a-cell-pages.md)
