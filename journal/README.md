@@ -621,6 +621,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One rotten object stopped a volume's backups for good](bugs/rotten-object-stopped-backups.md)
 - [After a blackout, status asked for a node that was running to be brought back](bugs/running-node-blamed.md)
 - [The authority's safe copy brought back a root key that had leaked](bugs/safe-copy-and-the-leaked-root-key.md)
+- [Lost blocks did not come back while a node lacked its flash](bugs/salvage-on-a-node-without-flash.md)
 - [A stripe stayed unreadable although its former pieces had all of it](bugs/salvage-without-targets.md)
 - [A seal was lost with the store, and cleaned blocks with it](bugs/seal-lost-with-the-store.md)
 - [A second cluster's pin was void, so its guest lost its disk](bugs/second-cluster-s-pin-was-void.md)

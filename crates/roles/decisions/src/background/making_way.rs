@@ -72,8 +72,7 @@ impl Repairs {
             needed_bytes,
         };
         let is_leaving = |&piece: &Piece| {
-            env.nodes.must_move(&env.extents[&id], piece)
-                && self.pending[&id].moves.iter().all(|planned| planned.piece != piece)
+            env.must_move(id, piece) && self.pending[&id].moves.iter().all(|planned| planned.piece != piece)
         };
         let Some(piece) = env.extents[&id].layout.pieces().iter().copied().find(is_leaving) else {
             return false;

@@ -304,7 +304,7 @@ impl Repairs {
         let extent = &env.extents[&id];
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
         let good = env.nodes.good_pieces(extent);
-        let moving = pieces.iter().filter(|&&piece| env.nodes.must_move(extent, piece)).count();
+        let moving = pieces.iter().filter(|&&piece| env.must_move(id, piece)).count();
         // An output that needs a repair is deleted instead.
         let is_sound = (good == pieces.len() && moving == 0) || is_output(extent);
         if let Some(repair) = self.pending.get_mut(&id).filter(|repair| repair.is_optional) {
@@ -334,7 +334,7 @@ impl Repairs {
             let is_in_place =
                 planned.to == planned.piece.node && !env.nodes.must_leave_its_node(extent, planned.piece);
             let is_in_maintenance = target.record.maintenance.is_some() && !target.is_up() && !is_in_place;
-            !env.nodes.must_move(extent, planned.piece) || target.is_leaving() || is_in_maintenance
+            !env.must_move(id, planned.piece) || target.is_leaving() || is_in_maintenance
         };
         let plan_is_outdated =
             self.pending.get(&id).is_some_and(|repair| repair.moves.iter().any(is_outdated));

@@ -80,10 +80,8 @@ impl Repairs {
         }
         // Rebuilding an emptied node elsewhere takes as much room as its loss would. That must not stop writes.
         let may_spread = LazyCell::new(|| env.space.map().keeps_headroom_after_largest_loss());
-        let needs: Vec<(Moves, Vec<Piece>)> = ids
-            .iter()
-            .map(|&id| self.plan_in_place(env.nodes, env.extents, env.space, id, || *may_spread))
-            .collect();
+        let needs: Vec<(Moves, Vec<Piece>)> =
+            ids.iter().map(|&id| self.plan_in_place(env, id, || *may_spread)).collect();
         let damage = ids.iter().zip(&needs).map(|(id, (moves, unplaced))| {
             let extent = &env.extents[id];
             let staying = extent.layout.pieces().iter().filter(|piece| !unplaced.contains(piece));
@@ -156,16 +154,15 @@ impl Repairs {
     /// pieces that still need a target.
     fn plan_in_place(
         &self,
-        nodes: &Membership,
-        extents: &Extents,
-        space: &SpaceAccounts,
+        env: &Resources,
         id: ExtentId,
         may_spread: impl Fn() -> bool,
     ) -> (Moves, Vec<Piece>) {
-        let (extent, repair) = (&extents[&id], &self.pending[&id]);
+        let Resources { nodes, space, .. } = env;
+        let (extent, repair) = (&env.extents[&id], &self.pending[&id]);
         let (mut moves, mut unplaced) = (repair.moves.clone(), Vec::new());
         for &piece in extent.layout.pieces() {
-            if !nodes.must_move(extent, piece) || moves.iter().any(|planned| planned.piece == piece) {
+            if !env.must_move(id, piece) || moves.iter().any(|planned| planned.piece == piece) {
                 continue;
             }
             if nodes.must_leave_its_node(extent, piece)

@@ -202,7 +202,14 @@ impl Repairs {
     /// Has an extent salvaged again, if a former piece of it has returned. A pending repair does that by itself.
     pub fn salvage_if_due(&mut self, env: &mut Resources, id: ExtentId) {
         let extent = &env.extents[&id];
-        let is_idle = !self.pending.contains_key(&id) && !env.jobs.is_busy(id) && env.nodes.is_sound(extent);
+        let has_repair = self.pending.get(&id).is_some_and(|repair| !repair.is_optional);
+        let must_move = extent.layout.pieces().iter().any(|&piece| env.must_move(id, piece));
+        // No change of the extent's own nodes tells when a salvage begins or ceases to be due.
+        let is_at_rest = !env.jobs.is_busy(id) && env.nodes.is_sound(extent);
+        if is_at_rest && has_repair != must_move {
+            return self.update_health(env, id);
+        }
+        let is_idle = is_at_rest && !self.pending.contains_key(&id);
         let piece = extent.layout.pieces().iter().find(|piece| env.nodes[piece.node].takes_pieces());
         if let Some(&piece) = piece.filter(|_| is_idle && env.jobs.must_salvage(env.nodes, id, extent)) {
             self.move_good_piece(env, id, Move { piece, to: piece.node });
@@ -326,6 +333,16 @@ impl Repairs {
         }
         self.set_moves(env, id, Moves::new());
         self.update_health(env, id);
+    }
+}
+
+impl Resources<'_> {
+    /// A salvage replaces every piece, so even a good one must then leave a node that can store no other.
+    pub(super) fn must_move(&self, id: ExtentId, piece: Piece) -> bool {
+        let extent = &self.extents[&id];
+        self.nodes.must_move(extent, piece)
+            || (self.nodes[piece.node].cannot_replace_its_pieces()
+                && self.jobs.must_salvage(self.nodes, id, extent))
     }
 }
 

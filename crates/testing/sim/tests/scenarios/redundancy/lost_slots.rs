@@ -112,6 +112,24 @@ fn a_lost_slot_comes_back_with_a_lost_node_even_after_a_failover() {
 }
 
 #[test]
+fn a_lost_slot_comes_back_although_a_node_with_the_rest_of_its_extent_lacks_its_flash() {
+    with_each_policy(|cluster, policy| {
+        let disk = settled(cluster, policy);
+        let dead = damage(cluster, &disk, policy);
+        until_whole(cluster);
+        assert_ne!(disk.unreadable(), NONE);
+        cluster.world.run_for(30 * SECOND);
+        let holder = cluster.first_extent_nodes()[0];
+        cluster.process(Node(holder)).crash();
+        cluster.drives_of(holder, "flash").iter().for_each(Drive::unplug);
+        cluster.ensure_running(Node(holder));
+        cluster.world.run_for(10 * SECOND);
+        cluster.ensure_running(Node(dead[0]));
+        cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+    });
+}
+
+#[test]
 fn a_lost_slot_comes_back_although_the_cell_has_got_credentials_meanwhile() {
     for policy in [copies(2), Policy::with_usual_stripe(2).unwrap()] {
         let cluster = cell(false);
