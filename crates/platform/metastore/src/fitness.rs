@@ -8,4 +8,6 @@ pub enum Fitness {
     Worse,
     Equal,
     Better,
+    /// It is better, and nobody at all reaches the leader directly. That is not for being busy.
+    FarBetter,
 }

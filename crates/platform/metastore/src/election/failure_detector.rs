@@ -155,7 +155,7 @@ impl FailureDetector {
             // This controller would do no better.
             (self.late_heartbeats, self.late_pings) = Default::default();
         }
-        let is_fitter = fitness == Fitness::Better && now >= self.busy_until;
+        let is_fitter = fitness == Fitness::FarBetter || fitness == Fitness::Better && now >= self.busy_until;
         self.fitter_for = if is_fitter { self.fitter_for + passed } else { Duration::ZERO };
         if self.fitter_for >= FITTER_FOR {
             return Some("this controller would serve better than the leader");

@@ -39,6 +39,7 @@ impl Callers {
         let has_risen = std::mem::replace(&mut self.leaders_direct, leader.direct) < leader.direct;
         match fitness(self.reach(now).direct, leader) {
             Fitness::Better if has_risen => Fitness::Equal,
+            Fitness::Better if leader.direct == 0 => Fitness::FarBetter,
             fitness => fitness,
         }
     }

@@ -79,6 +79,22 @@ fn controllers_that_are_all_cut_off_neither_take_turns_nor_rewrite_anything_and_
 }
 
 #[test]
+fn a_leader_that_no_node_reaches_gives_way_although_it_answers_late_and_its_standby_has_just_led() {
+    let cluster = Cluster::new(1, Shape { controllers: 2, ..Shape::roomy(5) });
+    for _ in 0..2 {
+        let leader = cluster.active_controller();
+        (0..5).for_each(|node| cluster.partition(leader, Node(node)));
+        cluster.process(leader).pause();
+        cluster.world.run_for(SECOND * 6 / 10);
+        cluster.process(leader).resume();
+        cluster.world.run_for(4 * SECOND);
+        assert_ne!(cluster.active_controller(), leader);
+        cluster.world.heal();
+        cluster.world.run_for(8 * SECOND);
+    }
+}
+
+#[test]
 fn without_gateways_the_controller_that_most_nodes_reach_keeps_leading() {
     let cluster = Cluster::new(1, Shape { controllers: 3, gateways: 0, ..Shape::roomy(9) });
     let before = cluster.status();
