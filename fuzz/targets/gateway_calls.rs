@@ -58,6 +58,7 @@ fuzz_target!(|steps: Vec<Step>| {
             Writer { sequence: WriteSequence { epoch, writes: 1 }, ..Writer::reading(FencingToken(0)) };
         let survey = Forward {
             volume,
+            is_background: Default::default(),
             epoch,
             writer,
             operation: Operation::BlockStatus,

@@ -32,6 +32,7 @@ fn clone(request: u64, snapshot: &str, name: &str) -> CloneSnapshot {
         shared: false,
         tenant: None,
         seen: Default::default(),
+        are_idle: Default::default(),
     }
 }
 
