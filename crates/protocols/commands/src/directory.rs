@@ -19,6 +19,7 @@ use crate::moves::{Arrival, GetManifest, TakeStep};
 use crate::names::{AwaitArrival, CheckIsStaying, DeleteAndPurge, RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
+use crate::spread::Room;
 use crate::tenants::{AdjustQuota, ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::turns::AskAboutTurn;
 use crate::upgrade::{GetSoftware, ListCompanions, SwitchOn};
@@ -101,23 +102,6 @@ impl GetRoom {
     /// Whether a cell that refuses the probe refuses its directory. One that only takes no new volume goes on serving.
     pub fn shows_fault(why: &AdminError) -> bool {
         matches!(why.code, ErrorCode::WrongCell | ErrorCode::StoreRefused)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
-    /// How much new user data will really be accepted.
-    pub free_bytes: u64,
-    /// How much of that the cell's volumes may yet take: their sizes, less what they hold.
-    pub promised_bytes: u64,
-    /// How much more it can keep always on flash.
-    pub flash_bytes: Added<12, u64>,
-}
-
-impl Room {
-    pub fn promise(&mut self, size_bytes: u64, flash_bytes: u64) {
-        self.promised_bytes = self.promised_bytes.saturating_add(size_bytes);
-        self.flash_bytes = self.flash_bytes.map(|it| it.saturating_sub(flash_bytes));
     }
 }
 

@@ -4,11 +4,28 @@
 //! in one cell. A cell's room is therefore measured against what its volumes may yet write. Subtracting one from
 //! the other would not do: a full cell would then look better than an empty one that has promised too much.
 
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Added;
 use weir_core::size::Size;
 use weir_core::{CellId, FlashClass};
 use weir_wire::{AdminError, refusal};
 
-use crate::directory::Room;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// How much new user data will really be accepted.
+    pub free_bytes: u64,
+    /// How much of that the cell's volumes may yet take: their sizes, less what they hold.
+    pub promised_bytes: u64,
+    /// How much more it can keep always on flash.
+    pub flash_bytes: Added<12, u64>,
+}
+
+impl Room {
+    pub fn promise(&mut self, size_bytes: u64, flash_bytes: u64) {
+        self.promised_bytes = self.promised_bytes.saturating_add(size_bytes);
+        self.flash_bytes = self.flash_bytes.map(|it| it.saturating_sub(flash_bytes));
+    }
+}
 
 /// What a new volume asks of its cell.
 #[derive(Clone, Copy, Debug)]

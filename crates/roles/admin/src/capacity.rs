@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use weir_commands::admin::{GetProvisioned, GetStatus, Provisioned};
-use weir_commands::directory::{GetRoom, Room};
+use weir_commands::directory::GetRoom;
+use weir_commands::spread::Room;
 use weir_commands::spread::{Need, spread};
 use weir_commands::volumes::Compression;
 use weir_core::compat::Gate;

@@ -8,8 +8,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, FlashClass, VolumeId};
 use weir_wire::AdminError;
 
-use crate::directory::Room;
-use crate::spread::{Need, spread};
+use crate::spread::{Need, Room, spread};
 
 /// It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

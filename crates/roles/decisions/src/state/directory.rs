@@ -6,10 +6,11 @@ use std::collections::BTreeSet;
 
 use weir_commands::directory::{
     CellIdentity, ChangeVolumes, Checked, CosignDirectory, Declined, GetRoom, GetVolumeList, GrowAdmitted,
-    Marking, Permit, QuotaCopy, Room, VolumeList, WatchCell,
+    Marking, Permit, QuotaCopy, VolumeList, WatchCell,
 };
 use weir_commands::names::RenameVolume;
 use weir_commands::seen::Bearer;
+use weir_commands::spread::Room;
 use weir_commands::tenants::SetTenant;
 use weir_commands::volumes::GrowVolume;
 use weir_core::compat::{Added, Gate};

@@ -15,9 +15,10 @@ use std::time::Duration;
 
 use futures::future::{join_all, join3, select};
 use futures::lock::Mutex;
-use weir_commands::directory::{CheckClone, Room};
+use weir_commands::directory::CheckClone;
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{CloneSnapshot, volume_name_of};
+use weir_commands::spread::Room;
 use weir_commands::spread::{Need, spread};
 use weir_commands::tenants::Allocation;
 use weir_commands::turns::{Turn, Turns};

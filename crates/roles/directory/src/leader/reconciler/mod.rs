@@ -10,9 +10,10 @@ use futures::lock::Mutex;
 use weir_commands::directory::{
     ChangeAdmitted, ChangeAndPurge, ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory,
     Declined, DirectoryVersion, GetRoom, GetVolumeList, GrowAdmitted, GrowAdmittedIfUnchanged, IdentifyCell,
-    MarkForDeletion, Marking, Permit, Room, VolumeList, WATCH_EVERY, WatchCell,
+    MarkForDeletion, Marking, Permit, VolumeList, WATCH_EVERY, WatchCell,
 };
 use weir_commands::guarded::{IfUnchanged, Revisions};
+use weir_commands::spread::Room;
 use weir_commands::tenants::{Allocation, ListAllocations, SetTenant};
 use weir_commands::volumes::GrowVolume;
 use weir_core::compat::{Added, Gate};
