@@ -12,7 +12,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [many-machines](many-machines.md): a cluster on separate machines
 - [real-disk](real-disk.md): measurements on a real disk
 - [scale-runs](scale-runs.md): the figures of every run at true size and on many machines
-- [thousand-machines](thousand-machines.md): eight cells on 1,000 machines as the guides deploy them, with a lost node, a lost rack and a blackout
+- [thousand-machines](thousand-machines.md): the try at eight cells on 1,000 machines as the guides deploy them, of which 500 could be had
 - [where-the-time-goes](where-the-time-goes.md): the main job with real requests on 64 storage machines, beside its limit
 
 ## Volumes
@@ -250,6 +250,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A mirror's saved record could abort every leader](bugs/broken-mirror-record.md)
 - [A mover that could not work kept the work](bugs/broken-mover-keeps-the-work.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
+- [Busy leaders were replaced every few seconds](bugs/busy-leader-was-replaced.md)
 - [After a restore of the metadata, a cancellation deleted a finished backup](bugs/cancel-deleted-a-finished-backup.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
 - [`10M` meant ten months](bugs/capital-m-meant-months.md)
@@ -634,6 +635,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A lost block could not return once its extent had been signed](bugs/signed-beside-unsigned-formers.md)
 - [One silent cell kept the others' volumes from being attached (P52, P80)](bugs/silent-cell-stops-attaching.md)
 - [One silent cell held up all new volumes after a failover of the directory (P52)](bugs/silent-cell.md)
+- [A controller that was slow stayed slow](bugs/slow-controller-stayed-slow.md)
 - [On a slow link no shipment ended](bugs/slow-link-carries-nothing.md)
 - [One slow spindle or late node stopped the freeing of room](bugs/slow-node-holds-up-all-outputs.md)
 - [One tenant's slow NVMe writes stop other guests](bugs/slow-nvme-writes-stop-other-guests.md)

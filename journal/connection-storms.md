@@ -28,7 +28,9 @@ With eight volumes on each of 973 gateways, that is up to 15,000 connections a s
 
 `clients_that_wait_for_slow_controllers_cost_those_no_connections_of_their_own` guards it. Before, 3 clients had 16 connections open there, and 60 had 187. The simulator has no processor time, so it cannot show the collapse itself.
 
-## What is open
+## What was left open
+
+All but the last of these have since [been mended](bugs/slow-controller-stayed-slow.md).
 
 - **Searches for other paths feed the same loop.** A link that has been silent for 0.3 s tries both other controllers as relays, each of which connects to the slow one, and repeats that every 0.5 s. How much that added to the first two starts is not known.
   A relay could bound its attempts for each destination, and a process its searches.
