@@ -27,6 +27,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const HANDSHAKE_WITH_CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A direct connection is tried alone for this long. After it has failed, the relays are given the same time.
 const HEAD_START: Duration = Duration::from_millis(200);
+/// All the relays that were drawn may be cut off too. By now the caller knows better which are not.
+const SECOND_DRAW_AFTER: Duration = Duration::from_millis(300);
 /// Callers try a server that is down again and again, and each attempt through a relay costs it a handshake.
 const REFUSAL_BELIEVED_FOR: Duration = Duration::from_secs(2);
 /// A sound server answers an attempt within milliseconds, so this lets a relay serve thousands of callers a second.
@@ -163,16 +165,21 @@ impl Connector {
     async fn through_any_relay(&self, server: Role, except: Option<&str>) -> Option<Path> {
         let relays = self.relays.as_ref()?;
         let search = async {
-            let is_usable = |relay: &String| **relay != *self.address && Some(relay.as_str()) != except;
-            let usable = (relays.addresses)().into_iter().filter(is_usable);
-            let mut attempts: FuturesUnordered<_> = usable
-                .map(async |relay| self.vouched_for(self.through(relay, relays.role, server).await?).await)
-                .collect();
-            loop {
-                if let Ok(path) = attempts.next().await? {
-                    return Some(path);
-                }
+            let mut left_out = Vec::from_iter(except.into_iter().chain([&*self.address]).map(String::from));
+            let mut draw = || {
+                let mut drawn = (relays.addresses)();
+                drawn.retain(|relay| !left_out.contains(relay));
+                left_out.extend(drawn.iter().cloned());
+                drawn.into_iter().map(async |relay| {
+                    self.vouched_for(self.through(relay, relays.role, server).await?).await
+                })
+            };
+            let mut attempts = FuturesUnordered::from_iter(draw());
+            if let Ok(path) = self.host.timeout(SECOND_DRAW_AFTER, first_path(&mut attempts)).await {
+                return path;
             }
+            attempts.extend(draw());
+            first_path(&mut attempts).await
         };
         self.searches.run(&self.host, search).await
     }
@@ -204,6 +211,16 @@ async fn tls_handshake(
     match secured.map_err(|_| LinkError::NoHandshake)? {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(FrameError::Io(error).into()),
         secured => secured.map_err(unreachable),
+    }
+}
+
+async fn first_path(
+    attempts: &mut FuturesUnordered<impl Future<Output = Result<Path, LinkError>>>,
+) -> Option<Path> {
+    loop {
+        if let Ok(path) = attempts.next().await? {
+            return Some(path);
+        }
     }
 }
 
