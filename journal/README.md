@@ -193,8 +193,10 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [check-of-0.4.0](check-of-0.4.0.md): what two independent testers found in 0.4.0, what held, and what was not tried
 - [check-of-merges-and-moves](check-of-merges-and-moves.md): what an independent tester found in parallel merges, classes of flash, repair's schedule, moves and upgrades, and what held
 - [check-of-sorted-runs](check-of-sorted-runs.md): what an independent tester found in sorted runs, encryption and backups, what held, and which replaced tests are less strict
+- [check-of-what-cannot-be-fixed](check-of-what-cannot-be-fixed.md): an independent reading of those arguments, with designs for the cases that are only choices
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [checks-of-the-first-fixes](checks-of-the-first-fixes.md): what independent tests found in 0.4.0 and in the first fixes after it, what was not run, and their leads
+- [checks-of-the-later-fixes](checks-of-the-later-fixes.md): what independent tests found at f40d404d and in the fixes after it, what was not run, and their leads
 - [checks-of-the-work-on-speed](checks-of-the-work-on-speed.md): an independent test of the changes for speed, the new seeds, and the tests that were replaced
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
@@ -214,6 +216,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
 - [staying-at-version-10](staying-at-version-10.md): why the fixes of 0.3.1 have no new format
 - [takeover-model](takeover-model.md): every ordering of sealing, fencing and takeover
+- [tests-changed-after-f40d404d](tests-changed-after-f40d404d.md): an independent reading of each test that was changed with the fixes for room, shipments and the limits
 - [tests-replaced-for-0.5.0](tests-replaced-for-0.5.0.md): whether the tests that changed after 0.4.0 are as strict as they were
 - [tests-that-guard](tests-that-guard.md): rules that no test guarded, and tests that held only for their own seed
 - [what-cannot-be-fixed](what-cannot-be-fixed.md): the cases of lost data and wrong answers that are left, each with its argument
@@ -567,6 +570,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A rejoin on used disks made the node exit](bugs/rejoin-ends-the-node.md)
 - [A node could not rejoin on a retired node's disks](bugs/rejoin-refused-retired-disks.md)
 - [A link took a relay that it had found long before](bugs/relay-taken-long-after.md)
+- [A search for a relay drew only nodes that were cut off too](bugs/relays-were-all-cut-off.md)
 - [A disk was removed with its pieces while it was being checked](bugs/removed-during-check.md)
 - [While the store was slow, a renamed volume's VM was told that it did not exist (W6)](bugs/renamed-attachment.md)
 - [Added disks stayed out of service after names had changed](bugs/renamed-disks.md)

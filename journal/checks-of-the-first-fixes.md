@@ -1,7 +1,7 @@
 # The checks of the first fixes for 0.5.0
 <!-- Finding out whether it is right: what independent tests found in 0.4.0 and in the first fixes after it, what was not run, and their leads -->
 
-Independent tests had listed 115 bugs in 0.4.0, which is 7384e329. Of those, 82 are fixed, 5 are fixed in part, and 28 are open. Three of the 82 keep a narrow gap:
+Independent tests had listed 115 bugs in 0.4.0, which is 7384e329. At the time of these checks, 82 were fixed, 5 were fixed in part, and 28 were open. [Later checks](checks-of-the-later-fixes.md) have the counts since. Three of the 82 keep a narrow gap:
 [a backup of 0.4.0 that no list shows](proof-in-a-bucket.md#backups-of-040), [an import's first pass](knowing-a-source.md#what-can-go-unnoticed), and [damage that another cluster cannot mark](bugs/unmarked-damage-was-inherited.md).
 All that is open is in [the known issues](../docs/reference/known-issues.md).
 

@@ -1,6 +1,8 @@
 # What cannot be fixed
 <!-- Finding out whether it is right: the cases of lost data and wrong answers that are left, each with its argument -->
 
+**[An independent reading](check-of-what-cannot-be-fixed.md) accepts only some of these arguments as proofs.** It has designs for the others, which nobody has built.
+
 At 7384e329 the known issues had 18 rows of lost data and wrong answers that had been stated as limits, or only admitted in this journal. We thought about each again.
 Several of the earlier arguments were wrong. They overlooked [that a process can tell that it was frozen](bugs/recovery-says-whole.md), [the controller's own disk](bugs/unsaved-use-was-forgotten.md#the-recorders-restart-too),
 or [that not knowing is a reason to refuse](bugs/abort-took-the-disk-of-a-migrated-guest.md). This entry has what is left, so that the next reader can look for such a hole.
