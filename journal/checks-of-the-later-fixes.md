@@ -34,7 +34,6 @@ These come from reading, unless a count is given.
 
 **Possibly wrong answers, or data kept badly**
 
-- Of two growths that are both sent before either is saved, the first may be confirmed while the size from before both is served (`saved_size_of`).
 - Eight answers of 404 in a row are tried with no pause, so a pack that is missing for a moment fails a restore and is marked as damaged (`read` in the mover's `vault`).
 - A site that names a third site and not its partner takes that one's "no such mirror" for the partner's, and may allow `mirror end` beside a demoted primary.
 - A swollen volume was refused 19 of 18,624 overwrites with as much noise as the blocks that they replaced. Those may have been larger by a byte.

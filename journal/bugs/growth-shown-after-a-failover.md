@@ -33,3 +33,8 @@ Any other unsaved change of the volume hides it as before.
 
 **After a failover the volume must still wait.** The next term finds the growth on some copies, and cannot hear the others. If a quorum had it, it may have been confirmed, and the former size is wrong. If not, it may yet be lost with the store, and the new size is wrong.
 A second record that says which is so would only have the same doubt about itself.
+
+## That fix could hide a confirmed growth
+
+An independent test of the fixes at e888aaf1 saw this by reading. If a second growth came before the first was saved, the size from before both was kept, also once the first had been confirmed.
+The former size now holds only until the first growth is saved. After that the volume waits. The test is `a_confirmed_growth_is_never_hidden_by_a_later_one_that_is_not_saved`.

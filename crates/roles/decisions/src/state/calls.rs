@@ -247,14 +247,14 @@ impl ControllerState {
     }
 
     pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), AdminError> {
-        let volume = self.volumes.find(&call.name);
-        if let Ok(id) = volume {
-            self.check_flash_to_resize(&self.volumes[id].record.info, call.size_bytes)?;
+        let former = self.volumes.find(&call.name).map(|id| &self.volumes[id].record.info);
+        if let Ok(info) = former {
+            self.check_flash_to_resize(info, call.size_bytes)?;
         }
-        let saved = volume.as_ref().ok().and_then(|&id| Some((id, self.saved_size_of(id)?)));
+        let former = former.map(|info| (info.id, (info.size_bytes, info.revision)));
         self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)?;
-        self.hide_growth_until_saved(volume?);
-        self.sizes_before_growth.extend(saved);
+        let (volume, former) = former?;
+        self.hide_growth_from(volume, former);
         Ok(())
     }
 

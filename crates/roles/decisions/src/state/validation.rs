@@ -19,6 +19,8 @@ use crate::space::Lack;
 pub(super) struct SavedSize {
     bytes: u64,
     revision: u64,
+    /// Once this is saved, the first growth since then may have been confirmed, although a later one is not.
+    until: SaveTicket,
 }
 
 impl ControllerState {
@@ -147,20 +149,24 @@ impl ControllerState {
         self.hide_until_saved([volume]);
     }
 
-    /// Returns the size at which the volume could be served if it grew now, and that were never saved.
-    pub(super) fn saved_size_of(&self, volume: VolumeId) -> Option<SavedSize> {
-        let info = &self.volumes.get(volume)?.record.info;
-        match self.is_volume_saved(volume) {
-            true => Some(SavedSize { bytes: info.size_bytes, revision: info.revision }),
-            false => self.sizes_before_growth.get(&volume).copied(),
-        }
+    /// Hides a growth, and remembers how the volume can be served if that is never saved. It had the former size and revision.
+    pub(super) fn hide_growth_from(&mut self, volume: VolumeId, (bytes, revision): (u64, u64)) {
+        let (was_saved, earlier) = (self.is_volume_saved(volume), self.saved_size_of(volume));
+        self.hide_growth_until_saved(volume);
+        let first = self.unsaved_volumes.get(&volume).map(|&until| SavedSize { bytes, revision, until });
+        let saved = if was_saved { first } else { earlier };
+        self.sizes_before_growth.extend(saved.map(|it| (volume, it)));
+    }
+
+    /// Returns the size before the volume's unsaved growths, unless one of them may have been confirmed.
+    fn saved_size_of(&self, volume: VolumeId) -> Option<SavedSize> {
+        self.sizes_before_growth.get(&volume).copied().filter(|it| !self.nodes.is_saved(it.until))
     }
 
     /// Whether the volume may be looked up and granted, with its record [as it is saved](Self::undo_unsaved_growth). Only the term
     /// that has grown it knows that nobody has been shown the new size.
     pub fn may_serve(&self, volume: VolumeId) -> bool {
-        self.is_volume_saved(volume)
-            || self.recording().is_stalled() && self.sizes_before_growth.contains_key(&volume)
+        self.is_volume_saved(volume) || self.recording().is_stalled() && self.saved_size_of(volume).is_some()
     }
 
     /// The revision goes back too, so that a gateway never takes this for later than the growth.

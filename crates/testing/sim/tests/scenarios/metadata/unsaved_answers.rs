@@ -432,6 +432,31 @@ fn a_volume_whose_growth_is_not_saved_takes_a_new_reader() {
     cluster.wait("a read of the new part", grown.read(1 << 20, 4096)).unwrap();
 }
 
+#[test]
+fn a_confirmed_growth_is_never_hidden_by_a_later_one_that_is_not_saved() {
+    for later_by in [20, 50, 100, 200, 400, 800].map(std::time::Duration::from_micros) {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) });
+        let volume = replicated(&cluster, 2, 256);
+        cluster.world.run_for(30 * SECOND);
+        let grow = |size_bytes| GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() };
+        let controllers =
+            weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+        cluster.wait("a connection", controllers.call(&weir_commands::volumes::ListVolumes));
+        let (first, later) = (grow(2 << 20), grow(3 << 20));
+        let mut first = Box::pin(controllers.call(&first));
+        let answer = cluster.world.try_block_on(later_by, &mut first);
+        cluster.tell(later);
+        answer.unwrap_or_else(|| cluster.wait("the first growth", first)).unwrap();
+        (0..3).for_each(|node| cut_off(&cluster, Node(node)));
+        if cluster.try_attach(&volume, 0, 60 * SECOND).is_some() {
+            assert!(crate::plain_client(&cluster, 0, "disk").size_bytes() >= 2 << 20, "{later_by:?}");
+        }
+        cluster.heal();
+        cluster.world.run_for(10 * SECOND);
+        assert_eq!(crate::plain_client(&cluster, 0, "disk").size_bytes(), 3 << 20);
+    }
+}
+
 again_at_a_word! {
     a_gateway_that_forwarded_under_a_lost_epoch_lets_no_late_write_land,
     a_handshake_that_was_to_tell_the_owner_of_a_lost_epoch_ends,
