@@ -64,7 +64,8 @@ fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: imp
     let (old, known) = (cluster.stores[0].image(), cluster.extents());
     just_before();
     cluster.world.run_for(2 * SECOND);
-    write_by_giving_up(cluster, &guest, 2..NODES);
+    // They go together, since a cell that is down to two nodes gives no further extent.
+    write_by_giving_up(cluster, &guest, || (2..NODES).for_each(|node| cluster.tell(crate::forgetting(node))));
     let holders = holders_of_new_extents(cluster, &known);
     assert_eq!(holders, [0, 1]);
     black_out_and_roll_back(cluster, old);

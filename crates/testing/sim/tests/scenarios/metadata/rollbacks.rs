@@ -99,7 +99,7 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         away.clone().for_each(|node| cut_off(&cluster, Node(node)));
         let (old, known) = (cluster.stores[0].image(), cluster.extents());
         cluster.world.run_for(2 * SECOND);
-        write_by_giving_up(&cluster, &guest, away);
+        write_by_giving_up(&cluster, &guest, || away.for_each(|node| crate::give_up(&cluster, node)));
         let mut holders = cluster.extents();
         holders.retain(|extent| known.iter().all(|old| old.id != extent.id));
         cluster.black_out();

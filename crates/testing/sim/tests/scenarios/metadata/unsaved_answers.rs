@@ -441,7 +441,7 @@ fn a_confirmed_growth_is_never_hidden_by_a_later_one_that_is_not_saved() {
         let grow = |size_bytes| GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() };
         let controllers =
             weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
-        cluster.wait("a connection", controllers.call(&weir_commands::volumes::ListVolumes));
+        cluster.wait("a connection", controllers.call(&weir_commands::admin::ListVolumes));
         let (first, later) = (grow(2 << 20), grow(3 << 20));
         let mut first = Box::pin(controllers.call(&first));
         let answer = cluster.world.try_block_on(later_by, &mut first);
