@@ -13,4 +13,4 @@ The simulated link also has one queue for all of a machine's connections, which 
 **An attempt on disks failed.** A gateway goes around a spindle only once a read has waited eight times as long as usual, and a flood sets what is usual. The attempt dropped that wait for a quiet volume's small reads.
 With three seeds, the longest request then took 4.0 to 6.4 s at 100 ms, and 0.6 to 1.04 s at 20 ms. That may be a gain, but is no fix, and it was not kept.
 
-**The test** `no_steady_guest_stalls_beside_a_flood_however_slow_links_or_disks_are` is expected to fail.
+**The tests** `no_steady_guest_stalls_beside_a_flood_on_very_narrow_links` and `no_steady_guest_stalls_beside_a_flood_on_slow_disks` are expected to fail.

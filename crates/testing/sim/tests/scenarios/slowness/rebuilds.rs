@@ -50,6 +50,8 @@ const COLD_READS: Scene = Scene {
     link_bytes_per_second: None,
 };
 const WRITES: Scene = Scene { writes_in_ten: 10, ..COLD_READS };
+const RACKS_ON_20_MBIT: Scene =
+    Scene { nodes: 24, nodes_per_rack: 3, greedy_bytes: 16 * MIB, ..LINKS_OF_20_MBIT };
 const SLOW_DISKS: Scene =
     Scene { writes_in_ten: 3, greedy_bytes: 16 * MIB, disk_delay: Duration::from_millis(20), ..COLD_READS };
 const VERY_SLOW_DISKS: Scene = Scene { disk_delay: Duration::from_millis(100), ..SLOW_DISKS };
@@ -260,13 +262,20 @@ fn a_flooded_cell_heals_on_very_slow_disks() {
 
 #[test]
 fn the_repair_of_a_rack_on_very_narrow_links_silences_no_sound_node() {
-    rebuild(Scene { nodes: 24, nodes_per_rack: 3, greedy_bytes: 16 * MIB, ..LINKS_OF_20_MBIT });
+    rebuild(RACKS_ON_20_MBIT);
 }
 
 #[test]
 #[should_panic(expected = "a steady guest has stalled")]
-fn no_steady_guest_stalls_beside_a_flood_however_slow_links_or_disks_are() {
-    [LINKS_OF_20_MBIT, VERY_SLOW_DISKS].into_iter().for_each(|scene| rebuild(scene).check_steady_guests());
+fn no_steady_guest_stalls_beside_a_flood_on_very_narrow_links() {
+    rebuild(LINKS_OF_20_MBIT).check_steady_guests();
+    rebuild(RACKS_ON_20_MBIT).check_steady_guests();
+}
+
+#[test]
+#[should_panic(expected = "a steady guest has stalled")]
+fn no_steady_guest_stalls_beside_a_flood_on_slow_disks() {
+    [VERY_SLOW_DISKS, SLOW_DISKS].into_iter().for_each(|scene| rebuild(scene).check_steady_guests());
 }
 
 /// Returns a cell that has pieces of 4 MiB, and no guest.
