@@ -64,3 +64,4 @@ Nobody independent has checked these.
 
 - `late_witnesses::lose_the_last_extent` forgets its nodes together, and no longer one a second. A cell that has fallen to two nodes gives no further extent, so the old scene passed only if the write's opening was waiting at the leader in that instant. Since waiting calls share their rounds, it often is not, and the write then gets ENOSPC. The scene no longer checks the answers to `forget`.
 - The expected failure for floods is now two, for links and for disks, and they have the scenes with a rack and with 20 ms again. Each still ends in its first scene while the bug is open.
+- `a_random_flood_is_never_slow_while_the_cache_warms` is still expected to fail, with seed 82 in place of 8, which no longer showed the bug.

@@ -24,3 +24,5 @@ That flood now runs at seeds 1, 2 and 3, of which the first is the one that fail
 A mean was rejected, since one lucky seed would hide two starved ones. The flood takes three times as long to test, and a single slow seed no longer fails it. The product is unchanged.
 
 After the work on speed, one of 48 seeds was under the limit, and the median was 103 MB/s. The expected failure `a_random_flood_is_never_slow_while_the_cache_warms` now runs that seed, which is 8.
+
+Later fixes shifted the schedules again, and seed 8 passed with nothing mended. One of 86 seeds was under the limit, and the expected failure now runs that one, which is 82.

@@ -159,7 +159,7 @@ const RANDOM_FLOOD: Flood =
 #[test]
 #[should_panic(expected = "} moved [")]
 fn a_random_flood_is_never_slow_while_the_cache_warms() {
-    beside_floods(2, &[8], RANDOM_FLOOD);
+    beside_floods(2, &[82], RANDOM_FLOOD);
 }
 
 #[test]
