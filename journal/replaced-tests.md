@@ -608,7 +608,7 @@ A second reader checked the changes to tests since 1809a7e9, and four older ones
 | `lets_a_sent_write_land` used only NBD | Restored. It uses NVMe too |
 | `nothing_calls_off_a_forced_deletion…` tried no attach | Restored. A migration's attach must get `busy` |
 | `--promised-room` had dropped extents of 16 slots | Restored for seeds 20 to 31 of every 32, and the suite runs the first 32. No seed is pinned: 1052 passes now, as did 73 others. Its old failure is still unexplained |
-| `--outages` excuses a wait by a move between threads that it has not seen | Seeds 0 to 5 also run without that excuse, on gateways that move no volume. They first kept their moves, until one began 39 ms before an outage of seed 4, which is [the open bug](bugs/moves-before-an-outage.md). **Still weaker** wherever volumes move, since the seeds cannot see a move. Only scenarios show a wait that a finished move causes |
+| `--outages` excuses a wait by a move between threads that it has not seen | Seeds 0 to 5 also run without that excuse, with their moves and with none. Seed 4 is expected to fail with them, since one begins just before an outage, which is [the open bug](bugs/moves-before-an-outage.md). **Still weaker** in sweeps, since the seeds cannot see a move. Only scenarios show a wait that a finished move causes |
 | One wait of 12 s excuses every later read that is sent back on that connection | Narrowed. It excuses only reads that are sent within 25 s |
 | A suspect node counts as lost because a warning of a loss names it | Restored. It also needs a reserve of 0 |
 | A forced deletion of a snapshot may get any error that is worth a repeat, and the seeds evict for it after 60 s | Narrowed. It may get only `gateway_silent`, and nobody is evicted |

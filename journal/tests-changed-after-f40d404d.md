@@ -60,8 +60,17 @@ Most of the 65 went from tests that are otherwise unchanged. Every one whose sce
 
 ## Changed after that reading
 
-Nobody independent has checked these.
+A second reader, who wrote none of them, checked these by reading. Their verdicts follow the list.
 
 - `late_witnesses::lose_the_last_extent` forgets its nodes together, and no longer one a second. A cell that has fallen to two nodes gives no further extent, so the old scene passed only if the write's opening was waiting at the leader in that instant. Since waiting calls share their rounds, it often is not, and the write then gets ENOSPC. The scene no longer checks the answers to `forget`.
 - The expected failure for floods is now two, for links and for disks, and they have the scenes with a rack and with 20 ms again. Each still ends in its first scene while the bug is open.
 - `a_random_flood_is_never_slow_while_the_cache_warms` is still expected to fail, with seed 82 in place of 8, which no longer showed the bug.
+
+| Test | Verdict |
+|---|---|
+| `lose_the_last_extent` | The old one was probably wrong, since its write won a race. The checks for old data remain. **It is slightly weaker,** and still seems to depend on timing. |
+| `no_wait_in_the_first_outages_is_put_down_to_a_move_between_threads` | It had been replaced by runs with no moves, after seed 4 failed on a listed bug. That was weaker. So the old runs are back beside the new ones, and seed 4 is expected to fail. |
+| The seed of the random flood | It is as strict. |
+| The two expected failures for floods | They are stricter than the one was, but each shows only its first scene. |
+| `only_the_blocks_of_the_last_write_wait_…` | It is expected to fail again, since its fix gave wrong answers and was undone. **Its later checks no longer run.** |
+| The mover's older tests of its budget, and the test of a migration's dead target | They are as strict, and stricter. |

@@ -66,7 +66,9 @@ pub use full::{run_full, run_full_with_other_timing};
 pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume, noise};
 pub use mixed::run_mixed;
 pub use nonsense::run_with_nonsense;
-pub use outages::{OutageTally, run_with_outages, run_with_outages_and_no_moves};
+pub use outages::{
+    OutageTally, run_with_outages, run_with_outages_and_no_moves, run_with_outages_excusing_no_move,
+};
 pub use promised_room::{RoomTally, run_with_promised_room};
 pub use resting::run_resting;
 pub use run::{

@@ -293,6 +293,21 @@ fn connected_clients_go_on_whenever_the_controllers_are_lost() {
     assert!(went_on > 2 * waited, "the limits cover too much: {tallies:?}");
 }
 
+/// These seeds are never drawn anew, since a real move may make a request wait.
+#[test]
+fn no_wait_in_the_first_outages_is_put_down_to_a_move_between_threads() {
+    for seed in [0, 1, 2, 3, 5] {
+        println!("seed {seed}");
+        weir_sim::run_with_outages_excusing_no_move(seed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "waits for the controllers")]
+fn no_read_waits_in_the_seed_whose_volume_moves_just_before_an_outage() {
+    weir_sim::run_with_outages_excusing_no_move(4);
+}
+
 #[test]
 fn clients_go_on_in_outages_where_no_wait_can_be_put_down_to_a_move_between_threads() {
     for seed in drawn(0..6) {

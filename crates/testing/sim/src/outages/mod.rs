@@ -60,8 +60,8 @@ struct Life<'a> {
     rng: SmallRng,
     /// Each volume has one of these numbers of copies.
     copies: [u8; 2],
-    /// Whether gateways move volumes between their threads, so that a wait may be put down to that.
-    has_moves: bool,
+    /// Whether gateways move volumes between their threads, and a wait may be put down to that.
+    excuses_moves: bool,
     volumes: Vec<Rc<Volume>>,
     clients: Vec<Connected>,
     limits: Limits,
@@ -71,26 +71,39 @@ struct Life<'a> {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run_with_outages(seed: u64) -> OutageTally {
-    run_seed(seed, true)
+    run_seed(seed, Moves::Excused)
 }
 
 /// A move between threads cannot be seen from outside its gateway, so other waits can pass for one. Here no gateway moves a
 /// volume, and so no wait has that excuse.
 pub fn run_with_outages_and_no_moves(seed: u64) -> OutageTally {
-    run_seed(seed, false)
+    run_seed(seed, Moves::Prevented)
 }
 
-fn run_seed(seed: u64, allows_moves: bool) -> OutageTally {
+/// This keeps the moves and excuses none, so it also fails if one really begins just before an outage.
+pub fn run_with_outages_excusing_no_move(seed: u64) -> OutageTally {
+    run_seed(seed, Moves::Unexcused)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Moves {
+    Excused,
+    Unexcused,
+    Prevented,
+}
+
+fn run_seed(seed: u64, moves: Moves) -> OutageTally {
     use Event::*;
     let mut rng = SmallRng::seed_from_u64(seed);
     let (mut shape, conditions) =
         (shape(&mut rng), lifelike::conditions(random_conditions(&mut rng), &mut rng));
     let one_thread = Threads::between(1, 1).expect("this is valid");
     let prompts_moves = conditions.buggify_rate > 0.0 || !conditions.poll_cost.is_zero();
-    if prompts_moves && !allows_moves {
+    if prompts_moves && moves == Moves::Prevented {
         shape.gateway_threads = one_thread.clone();
     }
     let has_moves = prompts_moves && shape.gateway_threads != one_thread;
+    let excuses_moves = has_moves && moves == Moves::Excused;
     let mut events = vec![
         Rewrite,
         Migration,
@@ -118,7 +131,7 @@ fn run_seed(seed: u64, allows_moves: bool) -> OutageTally {
     let (operator, limits) = (cluster.operator(), Limits::new(cluster.world.host(), has_moves));
     let copies = rng.one_of([[2, 2], [2, 3], [3, 3], [3, 3]]);
     let mut life =
-        Life { cluster, operator, rng, copies, has_moves, volumes, clients, limits, commands, tally };
+        Life { cluster, operator, rng, copies, excuses_moves, volumes, clients, limits, commands, tally };
     // All nodes have just started, as after a blackout.
     cluster.world.run_for(10 * SECOND);
     let between_guests = life.rng.one_of([0, 5, 5]) * SECOND;
@@ -307,7 +320,7 @@ impl Life<'_> {
     /// A move shows only in that the volume has answered no such request of anybody since the outage `began`.
     fn was_moving(&self, volume: &Volume, kind: Request, began: Instant) -> bool {
         let mut clients = self.clients.iter().filter(|it| it.uses(volume));
-        self.has_moves && clients.all(|it| it.last_answered(kind) < Some(began + SECOND / 2))
+        self.excuses_moves && clients.all(|it| it.last_answered(kind) < Some(began + SECOND / 2))
     }
 
     fn lose_the_controllers(&mut self) {
