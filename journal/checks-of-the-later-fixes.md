@@ -20,8 +20,21 @@ Six more tests followed [the first checks](checks-of-the-first-fixes.md). Each w
 Seven of the last eleven came with our own fixes. One of those was a wrong answer, and its fix was undone. **Nobody independent has tried what was mended after e888aaf1.**
 The last tester also read [the changed tests](tests-changed-after-f40d404d.md) and [the arguments for what is left](check-of-what-cannot-be-fixed.md).
 
+## The main job
+
+`peak` ran three times on each of two builds, in turn, on a quiet machine with 32 cores of Zen 3. **All six runs failed,** since over 1% of the reads took 10 ms or more in the 20 s after the loss. One run of each build also missed the writes' p99 of 20 ms.
+Each served 300,000 op/s on 20 to 21 cores with no wrong answer, and healed in 7 to 8 s.
+
+| Build | Slow reads after the loss, % | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| f40d404d | 2.7, 1.1, 1.3 | 14.3, 8.3, 9.0 | 23.3, 15.9, 15.9 |
+| a3b04bbd, which lacks only the last few fixes | 1.3, 1.6, 2.1 | 9.2, 10.2, 12.8 | 16.3, 17.4, 20.7 |
+
+The later build's medians are a little worse, but lie within the earlier one's range. So three runs neither show a cost of the fixes nor rule out a small one.
+
 ## What was not run
 
+- `real-peak` and the main job at full size were not measured again.
 - The new seeds are far fewer than were wanted: 47 of forty days, about 590 others with shipments, 34 of full cells, 19 of outages and 30 of upgrades.
 - Many of the new tests were never run without their fixes.
 - Three scripts pass only as copies: those for a lost cluster's unfinished backup, for Cinder's image, and for spindles without their paths. The reading above accepts each copy.

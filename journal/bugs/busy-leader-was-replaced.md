@@ -13,5 +13,6 @@ The rest alone, which we tried first, left two takeovers in every 30 s. With all
 
 An independent test of the fixes at e888aaf1 cut a leader off from all nodes, but not from its standbys. It could save nothing, and now stayed: for 25 s if its only standby had just led, and without end if it also answered a ping late every 6 s.
 So none of those delays but the rising count holds while no node at all reaches the leader directly. With one that does, the leader reaches the others through it. The test is `a_leader_that_no_node_reaches_gives_way_although_it_answers_late_and_its_standby_has_just_led`.
+The finder's script passes in all four of its forms, with a failover within 3 s.
 
 **What it cost.** A leader that only a few nodes reach may work through relays for 30 s longer, or for as long as it also answers late.
